@@ -5,7 +5,7 @@ If so, any refusal also refuses ordinary use, and no heuristic was added.
 
 ## Fixed
 
-Identical files, and `_temporary` beside `_SUCCESS`, are refused (bug-4.29-copies-and-failed-jobs.md). So is a copy in another format (bug-4.28-compressed-copy.md).
+Identical files, and `_temporary` beside `_SUCCESS`, are refused (bugs/4.29-copies-and-failed-jobs.md). So is a copy in another format (bugs/4.28-compressed-copy.md).
 
 ## A correct input has the same bytes
 

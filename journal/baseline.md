@@ -29,7 +29,7 @@ Commit `f59d83b`, by the same method. The chain hashes were equal in every run.
 
 ## With overlapped steps and the integrity checks
 
-docs/performance.md has commit `fbf2819` against `baseline`, 2dec89c and 38c67b3. The 5M model of version 1 is 9 to 18% slower than on 2dec89c in all three rounds; it was not profiled.
+docs/reference/performance.md has commit `fbf2819` against `baseline`, 2dec89c and 38c67b3. The 5M model of version 1 is 9 to 18% slower than on 2dec89c in all three rounds; it was not profiled.
 Before the integrity checks, version 1 jobs took 0.6 to 1.0 times the time of 2dec89c in five shapes, and steps of batch 100 on four workers 1.04 to 1.13 times.
 
 At commit 8639098, the dense step at batch 100 took 1.21, 1.08 and 1.15 times as long as on 38c67b3. The parallel row check and the SHA instructions brought that to 0.83 to 0.87;

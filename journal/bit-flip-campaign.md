@@ -1,6 +1,6 @@
 # Bit flips with default options, and in the coordinator
 
-docs/integrity.md has the counts. No trial published a wrong hash or an older step, and none failed the job. No flip in a worker stalled it.
+docs/internals/integrity.md has the counts. No trial published a wrong hash or an older step, and none failed the job. No flip in a worker stalled it.
 
 ## A damaged coordinator stalled the job
 
@@ -25,11 +25,11 @@ it had written. About a quarter of those ended the process or its term, which is
 
 **Fix.** The coordinator exits with 1, and `train`, up to eight times, or systemd restarts it. The stalls fell from 5 in 400 trials to 4 in 1,000.
 
-A process cannot detect all of its own damage, so [a second process](bug-damaged-coordinator-hangs.md) now ends a coordinator whose port does not answer.
+A process cannot detect all of its own damage, so [a second process](bugs/damaged-coordinator-hangs.md) now ends a coordinator whose port does not answer.
 
 **With that process**, seeds 46 to 49 had 250 trials each: 805 harmless, 194 repaired and one stall, trial 218 of seed 47. Its status answered, and said for 60 s that the save waited for
 two voters. The stacks showed idle threads, and the event loop sending a message in response to a worker's. So the leader probably repeated a request to them; the flipped
-value is unknown. The next coordinator finished the job within a second. The monitor cannot see that, so [the leader checks its own progress](bug-new-ignored-proposal-stalls.md).
+value is unknown. The next coordinator finished the job within a second. The monitor cannot see that, so [the leader checks its own progress](bugs/new-ignored-proposal-stalls.md).
 
 **Tests.** `tests/cluster/test_damaged_coordinator.py`.
 

@@ -8,9 +8,9 @@ The simulator dropped the peer lists, because delivering them shifted its seeded
 
 | Failure | Cause | Change |
 |---|---|---|
-| The loss of all holders paused 7 machines | [Product](bug-new-late-voter-loses-its-vote.md) | Test unchanged |
-| No read quorum after the loss of a zone | [Product](bug-new-slow-voters-unbalance-zones.md) | Test unchanged |
-| A renamed machine was refused | [Product](bug-new-renamed-machine-refused-as-copy.md) | Test unchanged |
+| The loss of all holders paused 7 machines | [Product](bugs/new-late-voter-loses-its-vote.md) | Test unchanged |
+| No read quorum after the loss of a zone | [Product](bugs/new-slow-voters-unbalance-zones.md) | Test unchanged |
+| A renamed machine was refused | [Product](bugs/new-renamed-machine-refused-as-copy.md) | Test unchanged |
 | "The head went back" in `test_store_that_is_older_than_a_voter_…` | Test: store and disks all had the publication (1, 3), so the store was not older. An old store beside an old disk of three voters is outside the model. | It waits until the store is older |
 | `test_stop_below_min_workers_…` saved step 24, not 23 | Test: one worker had finished 24, and the others had it pending | It requires the highest step in memory |
 | `test_many_joiners_are_not_postponed` | Test: 3 of 21 joiners were late, and their own join was postponed as documented | That was a fault of the product, and the changed test was weaker; [corrected](#the-comparison-with-the-released-tests). |
@@ -87,11 +87,11 @@ A fourth review, which wrote none of these changes and edited no test, read each
 | `bit_flips.py` | Stricter: it also compares the weights hash, and reports an older step. A broken HTTP response is repeated within the same timeout. |
 | The `accept` defect in `test_damaged_coordinator.py` (new since d76b007) | As strict: the first form crashed the coordinator's start-up check, before the event loop that it was meant for. |
 | Nine expected failures of `test_known_data_issues.py` that moved to other files | As strict or stricter. Their original forms pass too. |
-| `test_job_selects_a_float32_key_by_its_shortest_digits_and_refuses_others` replaced an expected failure | Weaker: that required the exact digits to select the key, and this requires a refusal. Not restored, because [selecting gave CSV and Parquet different hashes](bug-new-float32-range-loses-end.md). |
+| `test_job_selects_a_float32_key_by_its_shortest_digits_and_refuses_others` replaced an expected failure | Weaker: that required the exact digits to select the key, and this requires a refusal. Not restored, because [selecting gave CSV and Parquet different hashes](bugs/new-float32-range-loses-end.md). |
 | Two commands of `test_release_1.py` take an upgrade step | As strict about the bytes. But a documented command of that release no longer runs unchanged; see the refusals below. |
 | `test_each_altered_field_…` passes the forged job hash too | As strict: without it, the new refusal would make every case pass. |
 | The marker of a switch; both copies of `best.json`; the paused runner; `upload_file`; bodies that became functions | As strict: other set-ups with the same assertions. |
-| Two cases of `test_job_does_not_overflow` and `test_peers_that_the_last_leader_never_saw_…` (both new since d76b007) became expected failures | Weaker: their fixes were undone, for `init` and for the [shutdown](bug-new-crashed-peers-not-awaited.md). The assertions are unchanged, and the marks are strict. |
+| Two cases of `test_job_does_not_overflow` and `test_peers_that_the_last_leader_never_saw_…` (both new since d76b007) became expected failures | Weaker: their fixes were undone, for `init` and for the [shutdown](bugs/new-crashed-peers-not-awaited.md). The assertions are unchanged, and the marks are strict. |
 | The paused write; the deleted backup; further seeds and cases; removed `xfail` marks | Stricter. |
 
 ## The comparison with the released tests
@@ -101,7 +101,7 @@ The reviews above had mostly compared a change with its predecessor. The author 
 
 | Finding | The released form on today's code | Correction |
 |---|---|---|
-| All 20 joiners within 4 s only without late messages | Fails: 6.9 s | [Product fixed](bug-new-late-joiners-postponed.md); the released test is back unchanged |
+| All 20 joiners within 4 s only without late messages | Fails: 6.9 s | [Product fixed](bugs/new-late-joiners-postponed.md); the released test is back unchanged |
 | No upper bound on the exit with `restart_delay_s=1000` | Fails, and is wrong: it requires the leader to give up within 5T. Until then, the history equals one in which the machine returns after 10T and must get the handover. | The leader must hand over after 10 s and 22 s, and give up 30 s after the crash, within 1 s. The exit time is a timer of the real worker, so `test_handover_timeout.py` requires it within 25 to 30 s. |
 | 7 and 7 voters at step 20 | Fails, and is wrong: e7e2432 itself fails it on 37 of 100 seeds, and today's code on 32. The record that omits a slow voter has no successor yet. | An exact count at step 20: 7, less the slow voters of a zone that this record omits. Exactly 7 and 7 without late messages, and in the first record with successors. Five seeds each. |
 | Spare copies (3, 5) instead of (3, 6) | Fails, and is wrong: e7e2432 reached 6 with spare copies on machines that had room for 2.3 to 2.8 saves, against its promise of three (Z6). | A further test requires each chunk on every machine with room, up to 6, and on no other. |
@@ -118,7 +118,7 @@ The other removed or changed lines:
 | Change | Verdict |
 |---|---|
 | `test_exclusion_is_added_while_…` stopped its readers while the old job file was refused | Weaker. **Restored:** they run throughout, and may see only that refusal. |
-| The model applied the rule for zones after a transfer, and the product did not | It hid a [wrong answer](bug-new-transfer-disables-zone-rule.md). Both call one function now, and two configurations have zones and transfers. |
+| The model applied the rule for zones after a transfer, and the product did not | It hid a [wrong answer](bugs/new-transfer-disables-zone-rule.md). Both call one function now, and two configurations have zones and transfers. |
 | `has_outdated_followers` in the scenario `revision` | As strict: the old job file still leads, as a follower's. A new process with it is refused, which the scenario with edits covers. |
 | The simulated worker's failure cause `origin`; the disk's check of a commit | As strict: they follow the protocol. |
 | The interval of a large state's spare saves; 4 copies of a recomputed checkpoint | Stricter: a shorter interval, and a further copy. |
@@ -134,7 +134,7 @@ The comparison is with the manual of e7e2432.
 | Promise | Now | Which was wrong |
 |---|---|---|
 | P2: an output has one writer | **Restored**, also in an object store that has conditional writes | The code |
-| X5: a variant stays if one input file has both | **Restored**, after three other rules were undone. More spellings are variants now: `t`, `f` and `2,5`. Their [regression](bug-new-released-exclusion-gains-variant.md) for released exclusions is fixed | The code |
+| X5: a variant stays if one input file has both | **Restored**, after three other rules were undone. More spellings are variants now: `t`, `f` and `2,5`. Their [regression](bugs/new-released-exclusion-gains-variant.md) for released exclusions is fixed | The code |
 | F4: old datasets can be repeated | **Restored** for `rebuild`. Not for what 2dec89c misread, a source that changed while it was read, or a damaged download | The code for one range, and the changelog's list otherwise. The exceptions are effects of earlier bugs, and weaken the promise |
 | P15: 1.5 to 2.2 GB | **Nearly restored**: 2.2 GiB, which is 7% more | The code, which needed 3 GiB. The unit was changed to match the remaining peak of 2.24 GB |
 | Z11: an idle job keeps its voters | **Restored** for stopped and finished jobs. Weaker for a paused job that most voters leave at once | The code for the first. The exception changes released behaviour and its promise, in favour of M6, which contradicted it |
@@ -150,7 +150,7 @@ The comparison is with the manual of e7e2432.
 | A3, N14: every connection is mutual TLS | **Newly weaker** in words: a link within one host is only authenticated, and `etcd://` is plaintext | The document. The released manual had both exceptions elsewhere, and the code is unchanged |
 | B2, B3: resume from the saved step; steps only move forward | **Newly weaker** in words: after a recomputation; within a `run_id`, and without `--accept-unknown-saves` | The [document](promise-conflicts.md); the exceptions were on other pages |
 | Once every voter has answered, the leader proceeds | **Newly weaker**: not with two voters, no stored record, and one empty or restored disk | The document and the code, which moved the saved step back |
-| A shutdown of all machines exits with 0 | **Newly weaker**: 5 without a coordinator, if peers vanished without notice | The code, which took silence for a shutdown. But the new sentence also covers an [open regression](bug-new-shutdown-without-notices.md), in which an orderly shutdown exits with 5. So it is in part weakened to match a bug. Since 63bb4cb, a shutdown after the loss of a running job's coordinator exits with 5 too |
+| A shutdown of all machines exits with 0 | **Newly weaker**: 5 without a coordinator, if peers vanished without notice | The code, which took silence for a shutdown. But the new sentence also covers an [open regression](bugs/new-shutdown-without-notices.md), in which an orderly shutdown exits with 5. So it is in part weakened to match a bug. Since 63bb4cb, a shutdown after the loss of a running job's coordinator exits with 5 too |
 
 ## New refusals of use that the released manual allows
 
@@ -158,7 +158,7 @@ These were added since d76b007. The changelog's upgrade steps have the earlier o
 
 | Use | Why it is refused | Can the refused use be correct? |
 |---|---|---|
-| `verify --expect CHAIN_HASH` of a bundle with an exclusion after its last step ([no longer](bug-new-finished-bundle-needs-job-hash.md) of a finished one) | That hash does not cover it | Yes: an honest bundle needs the job hash too |
+| `verify --expect CHAIN_HASH` of a bundle with an exclusion after its last step ([no longer](bugs/new-finished-bundle-needs-job-hash.md) of a finished one) | That hash does not cover it | Yes: an honest bundle needs the job hash too |
 | `--preprocessing` of format 1 with excluded records; it used to warn | The values were not stored | Yes, if they were excluded by index or are passed again |
 | A range over a cell that only a global `--missing-value` makes missing, in a `--key` column that is no feature | It may be an identifier | Yes: `90..` on days past due with the code 999 was right |
 | Two files with the same values | The rows would count twice | Rarely |
@@ -185,7 +185,7 @@ Those that the table omits are as strict.
 | `faults/test_crashes.py` | The readers run throughout again. It still expects a refusal of the old job file, with which e7e2432 went on |
 | `faults/test_failpoints.py`, `test_gray_failures.py` | The original cases run only with `scale` |
 | `model_check/model.py` | It now skips the check of a zone's loss after a transfer between zones. No configuration of e7e2432 has transfers |
-| The xfail for a deleted run | It was **weaker**: the older step was still resumed, under a new `run_id`. Since [restored](bug-new-stale-voter-revives-deleted-run.md) where a machine has recorded the deletion of the same revision. An unrecorded deletion is a known issue and an expected failure again |
+| The xfail for a deleted run | It was **weaker**: the older step was still resumed, under a new `run_id`. Since [restored](bugs/new-stale-voter-revives-deleted-run.md) where a machine has recorded the deletion of the same revision. An unrecorded deletion is a known issue and an expected failure again |
 | The xfail for concurrent senders | **Weaker**: one vote each within a timeout, not at once |
 | The xfail for a category like `1.234` | **Weaker**: the new test expects other rows to decide it, and a refusal if none does. Its known issue was removed although it held; it is back, with an expected failure |
 | The xfail for many archives | Replaced by a limit of 1 s of CPU time, which tests the symptom |
@@ -211,7 +211,7 @@ Each known issue of the README has a strict expected failure, and each expected 
 
 | Promise of e7e2432 | Now |
 |---|---|
-| Z10: a shutdown exits with 0 | **Newly weaker**: 5 after the loss of a running job's coordinator, or with a damaged `peers.json` and no leader. Exit code 0 [lost data](bug-new-replacement-during-outage-exits-0.md) |
+| Z10: a shutdown exits with 0 | **Newly weaker**: 5 after the loss of a running job's coordinator, or with a damaged `peers.json` and no leader. Exit code 0 [lost data](bugs/new-replacement-during-outage-exits-0.md) |
 | S5: only a resumed backup changes `run_id` | Partly restored. **Still weaker** for a deleted run without a record of the deletion, or with another revision of the job. Both are a known issue, but only the first has an expected failure |
 | Z9: a leaving machine hands over its votes | **Newly weaker** in words: not those of a deleted run, so a return to it may need `retire`. It is a sentence in `operations.md`, not a known issue |
 | M10: a blocked disk is quarantined after 3T | **Newly weaker** if most disks hang, in favour of M16, which contradicted it. M16's pause then comes within 3T, not T |
@@ -224,6 +224,6 @@ Each known issue of the README has a strict expected failure, and each expected 
 |---|---|
 | `1.234` or `2,000` as a category in a comma-separated file, if the other mark gives another known category | Yes: the released manual reads `1.234` there as a fraction (L41) |
 | A feature with many durations like `30:00:00`; the label `t` or `Y` beside the positive label `1` | Yes, as categories or distinct codes |
-| Cells that may be a respelled or rounded excluded key, or that enter a range only by their spelling | Yes; [four cases](bug-new-codes-refused-as-respelled-keys.md) are a known issue |
+| Cells that may be a respelled or rounded excluded key, or that enter a range only by their spelling | Yes; [four cases](bugs/new-codes-refused-as-respelled-keys.md) are a known issue |
 | A job's dates without an offset, on a column that `prepare` read as local midnights; a released date whose order is unknown | Yes, if the days of UTC or that order were meant |
 | Numbers among the dates of a data frame | No: they became dates of 1970 |

@@ -90,7 +90,7 @@ The search itself was the loss. On `ad_data` one fixed setting had .90 and the s
 | Every move, also to all columns, must gain `0.3 / sqrt(minority count)` | `4 / minority count` gave the same: .9619 against .9622 on `grants_other`, and within .002 on five other tables. |
 | The ranking's rate falls with the root of the minority count | +.003 on `ad_data` and `loanapp`, +.002 on `nhefs`; -.003 on `diffuse`. Fewer columns for each tree gained .001 on `Caravan`, and lost as much on `grants_other`. |
 
-docs/model-quality.md has the results through the commands. The start was designed on splits of the same three tables, which flatters them. Wider, deeper and longer jobs did not close the gap on `grants_other`:
+docs/reference/model-quality.md has the results through the commands. The start was designed on splits of the same three tables, which flatters them. Wider, deeper and longer jobs did not close the gap on `grants_other`:
 the best of 70 settings, chosen on the test rows of four splits, was still .003 behind. There LightGBM itself has .963 with 6 leaves and .969 with 60.
 
 **A false alarm.** On their one split, `cells`, `sparse`, `bureau`, `diffuse` and 40,000 synthetic loans all lost .002 to .005. So we ran both searches again, on two training sets of each synthetic

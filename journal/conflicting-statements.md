@@ -4,7 +4,7 @@ The independent list of promises named these conflicts. Each was checked against
 
 | Id | Conflict | Verdict |
 |---|---|---|
-| N1 | With defaults, a wrong computation could publish a wrong hash, and `train` keeps a blamed machine. | The code was wrong, and is [fixed](bug-6.1-flipped-bit-publishes-wrong-hashes.md): a second machine recomputes every slice. A kept machine is restarted and still checked in every step, and eight failed checks without a save fail the job. [bit-flip-campaign.md](bit-flip-campaign.md) has the measurement. |
+| N1 | With defaults, a wrong computation could publish a wrong hash, and `train` keeps a blamed machine. | The code was wrong, and is [fixed](bugs/6.1-flipped-bit-publishes-wrong-hashes.md): a second machine recomputes every slice. A kept machine is restarted and still checked in every step, and eight failed checks without a save fail the job. [bit-flip-campaign.md](bit-flip-campaign.md) has the measurement. |
 | N2 | `train`, and a cluster on one host, publish a step that is in two directories of one disk. | No fix is possible: one host has no second machine, and refusing would remove `train`. The README states the limit. The description of `--machine` was wrong in saying "disks", because the product knows data directories and cannot see what hardware they share. It is corrected, and the trial cluster now names the limit. |
 | N8 | Activations, logits, level tables and weights saturate without an error. | No promise is broken. The promise is about sums, whose saturation depends on their order; those are bounded by proof, or fail the job. These four are bounds of the model, applied to one sample or after the global sum. The table of counters lacked `weight_constraint`, and now says why level tables have none. |
 | N12 | "A core that gets most rows wrong fails its first step" held only with some probability. | The code was wrong, and is fixed with N1: by default every row is compared, also with one computing worker. The probabilities apply to a lower `--recompute-fraction`. |

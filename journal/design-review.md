@@ -74,7 +74,7 @@ a test now asserts that the keys are there.
 These tests then showed that refusing an undeclared `-999` breaks a released `prepare` command on such data; they now follow the upgrade step.
 
 **Left.** `kernels/`, `numerics/model/`, `ingest/`, `ingest/fitting/` and `ingest/tables/` have more than 15 files, and so do several directories of tests.
-Regrouping the source changes the imports of about 130 files, which were being edited. The transcript in docs/fault-model.md is still typed; a test checks only its message names.
+Regrouping the source changes the imports of about 130 files, which were being edited. The transcript in docs/internals/fault-model.md is still typed; a test checks only its message names.
 
 **The manual.** The examples of the README and the user pages ran from a fresh installation, in a private network namespace: a TLS cluster, three etcd members and
 the replacement of one, SeaweedFS, a resumed backup, a parallel replay, `systemd-analyze verify`, and Slurm with four node daemons, of which one was set to `DOWN`

@@ -29,7 +29,7 @@ Excluded rows must not decide a notation, but a range needs one to select them. 
 
 The manual promised one hash for any split, and also that a variant stays only if one file has both spellings. Both cannot hold. Deciding on the whole
 input would train on an erased customer whenever an old and a newly padded export are read together. Always excluding variants would lose the
-customers `Ab7` and `007`. So the rule stays, and the manual names the case. [A rule on the rows](bug-new-variant-depends-on-split.md) was tried and undone.
+customers `Ab7` and `007`. So the rule stays, and the manual names the case. [A rule on the rows](bugs/new-variant-depends-on-split.md) was tried and undone.
 
 ## Cost
 

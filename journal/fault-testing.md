@@ -4,7 +4,7 @@
 
 Unit tests and the simulator share their authors' assumptions, and neither has sockets, processes or
 a file system. The promises need a check that sees only what a user sees, was written without the
-product's code, and demonstrably can fail. `docs/fault-testing.md` describes the result.
+product's code, and demonstrably can fail. `docs/internals/fault-testing.md` describes the result.
 
 ## Decisions
 
@@ -279,7 +279,7 @@ Wrong guesses in the new tests: a coordinator with an empty directory and the *s
 A `worker` that is still importing its modules dies of SIGTERM, with nothing to hand over. A replay of intervals runs on one machine by design.
 An outage right after a cache was damaged stops the steps, as documented, so the scenario was changed to damage it only after the last outage.
 
-An independent review found the first version wrong, because `docs/object-store.md` promises only a wait for a page in no member's cache, and the
+An independent review found the first version wrong, because `docs/guides/object-store.md` promises only a wait for a page in no member's cache, and the
 replacement **weaker**: it damaged one cache instead of two, and no outage followed, so nothing required training from a rebuilt cache. That is restored: both rounds
 damage a cache, and each outage starts once all machines train and their shards equal the dataset's records, byte by byte.
 
@@ -407,7 +407,7 @@ running "only 17% of the time" during the flips. One export, 15 s after the resu
 One of the six audits reported `TWO_ZONES`, wrongly. The old disk had been restored with `cp` and no `sync`, so the next power loss destroyed its job file, and the audit ignores a disk without
 a readable record. The chunk was on that disk, in the second zone. In both jobs, that disk was the only damaged one.
 
-The weekly job then lost a zone on the same machines: `docs/correlated-failures.md` has the durations. Its 13,206 reads, one export and the audit of 42 disks showed no violation.
+The weekly job then lost a zone on the same machines: `docs/guides/correlated-failures.md` has the durations. Its 13,206 reads, one export and the audit of 42 disks showed no violation.
 
 ### Bugs found
 

@@ -33,4 +33,4 @@ paid the cluster's fixed cost. Four times the batch has the same AUC (.8515).
 
 Settings were chosen on training rows. After the first run on test rows, two things changed: the move that sets `input_epsilon`, by
 cross-validation on the two datasets that trailed most (test AUC: grants .9474 to .9508, Caravan .7335 to .7231), and the
-batch of large datasets, for speed. docs/model-quality.md marks the datasets that took no part in any choice.
+batch of large datasets, for speed. docs/reference/model-quality.md marks the datasets that took no part in any choice.

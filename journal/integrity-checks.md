@@ -26,7 +26,7 @@ of the source or of the held state survived, and failed the job after eight retr
 `--recompute-fraction 1`, embedding sums waited unchecked for the exchange, and a flip there caused a false overflow.
 Before those last two fixes, 4 of 200 flips at that setting failed (3) or stalled (1) the job; the stall's cause is unknown.
 
-The results and their commands are in docs/integrity.md.
+The results and their commands are in docs/internals/integrity.md.
 
 **Cost.** Not measured on an idle host. On a busy one, with both commits running at once on the same cores
 (`python -m benchmarks.goodput compare`, one run each), processor time per step changed by +6% for `small-step` on 1x1, and by

@@ -1,6 +1,6 @@
 # The first runs on 128, 512 and 999 machines
 
-docs/performance.md has the results. This entry has what the runs changed, and what they left.
+docs/reference/performance.md has the results. This entry has what the runs changed, and what they left.
 
 ## 128 machines
 

@@ -1,6 +1,6 @@
 # Number formats of the network
 
-The specification is `docs/numerics.md`. This entry says why it looks the way it does.
+The specification is `docs/reference/numerics.md`. This entry says why it looks the way it does.
 
 ## Starting point
 

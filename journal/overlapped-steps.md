@@ -65,7 +65,7 @@ What remains is the slowest machine of each step, which needs 250 to 290 ms for 
 
 ## Result
 
-docs/performance.md has the pairs. The gain is 1.4x at batch 1,048,576, and within the noise at 2,097,152, at 65,536 and on one-core machines. At 2,097,152,
+docs/reference/performance.md has the pairs. The gain is 1.4x at batch 1,048,576, and within the noise at 2,097,152, at 65,536 and on one-core machines. At 2,097,152,
 38c67b3 ran at 3.6M samples/s on this cluster, where it had measured 3.0M on another. On 128 one-core machines, the step took 611 ms without the overlap and 584 to 600 ms with it:
 one core has no idle time to fill. The first pair there, 0.88, looked like a regression, and the third was 1.12. One pair says nothing on these machines.
 

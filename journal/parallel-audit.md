@@ -63,7 +63,7 @@ at each archive, which a large-batch job of ten minutes would notice, and its la
 
 ## On real machines
 
-docs/performance.md has the rates. Intervals of 150 steps matched after 70 to 91 s, and the killed worker's after 104 and 118 s. The tables were cut to 500,000 rows, because sixteen
+docs/reference/performance.md has the rates. Intervals of 150 steps matched after 70 to 91 s, and the killed worker's after 104 and 118 s. The tables were cut to 500,000 rows, because sixteen
 full checkpoints are 40 GB and fit no machine's disk. So the full job has six times the bytes to load, but intervals that are 17 times as long. It was not replayed.
 
 ## Left open

@@ -66,4 +66,4 @@ Before these checks, 1,040 flips in arrays gave one wrong hash, and 180 with `--
 
 Two stalls were, or probably were, the harness's. It no longer kept its machine from being excluded, after that rule had moved. And once a flip
 crashed its worker, the job resumed within 0.3 s, but the harness timed out: a crash between two renames loses its response. That run's status
-was not kept, so the second cause is unconfirmed. The final counts are in docs/integrity.md.
+was not kept, so the second cause is unconfirmed. The final counts are in docs/internals/integrity.md.

@@ -39,5 +39,5 @@ pay it, once.
 
 ## Checks
 
-The tests run the listings of `docs/data-formats.md` as the oracle: a plain filtered list, against a
+The tests run the listings of `docs/reference/data-formats.md` as the oracle: a plain filtered list, against a
 new `Schedule` at every step.

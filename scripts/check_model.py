@@ -4,7 +4,7 @@ Usage: python3 check_model.py BUNDLE/model.safetensors BUNDLE/ledger.jsonl [EXPE
 
 It checks the hash chain, and that the model has the weights hash of the last entry. EXPECTED_HASH
 is that entry's weights hash or chain hash. The exit code is 0 if all match, and 4 if not.
-This file deliberately shares no code with the product: it follows docs/hashes.md alone.
+This file deliberately shares no code with the product: it follows docs/reference/hashes.md alone.
 """
 
 import hashlib

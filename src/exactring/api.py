@@ -1,4 +1,4 @@
-"""The Python API. docs/python-api.md has examples.
+"""The Python API. docs/reference/python-api.md has examples.
 
 Every function may be called from any thread and without a main guard. Failures raise the
 subclasses of exactring.errors.ExactringError.

@@ -40,4 +40,4 @@ def build_error(exit_code: int, message: str) -> ExactringError:
 
 
 class CorruptionError(Exception):
-    """A check of this process's own memory or arithmetic has failed; see docs/integrity.md."""
+    """A check of this process's own memory or arithmetic has failed; see integrity.md."""

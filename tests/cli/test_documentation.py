@@ -15,7 +15,7 @@ from exactring.numerics.weights_hash import hash_master_chunk
 
 ROOT = Path(__file__).parents[2]
 DOCUMENT_PATHS = sorted(
-    path for pattern in ("*.md", "docs/*.md", "benchmarks/*.md") for path in ROOT.glob(pattern)
+    path for pattern in ("*.md", "docs/**/*.md", "benchmarks/*.md") for path in ROOT.glob(pattern)
 )
 
 
@@ -38,12 +38,15 @@ def run_listings(page):
 @pytest.mark.parametrize("value_count", [1, 128, 129, 65_536])
 def test_the_listing_of_the_chunk_digest_is_right(value_count):
     master = np.random.default_rng(0).integers(-(2**31), 2**31, value_count, np.int32)
-    digest = run_listings("docs/hashes.md")["hash_chunk"](master.tobytes())
+    digest = run_listings("docs/reference/hashes.md")["hash_chunk"](master.tobytes())
     assert digest == hash_master_chunk(master)
 
 
 def test_the_listing_of_the_chain_hash_is_right():
-    compute_chain_hash, chain_hash = run_listings("docs/run-formats.md")["compute_chain_hash"], ""
+    compute_chain_hash, chain_hash = (
+        run_listings("docs/reference/run-formats.md")["compute_chain_hash"],
+        "",
+    )
     ledger = (ROOT / "tests/audit/golden/version-2/bundle/ledger.jsonl").read_text()
     for entry in map(json.loads, ledger.splitlines()):
         chain_hash = compute_chain_hash(chain_hash, entry)
@@ -51,13 +54,15 @@ def test_the_listing_of_the_chain_hash_is_right():
 
 
 def test_the_transcript_of_a_failover_names_real_messages():
-    names = re.findall(r"-> .{8}.? +([A-Z]\w+)", (ROOT / "docs/fault-model.md").read_text())
+    names = re.findall(
+        r"-> .{8}.? +([A-Z]\w+)", (ROOT / "docs/internals/fault-model.md").read_text()
+    )
     assert len(set(names)) > 5
     assert [name for name in names if not hasattr(protocol, name)] == []
 
 
 def test_every_option_is_documented():
-    documented = set(re.findall(r"--[a-z-]+", (ROOT / "docs/commands.md").read_text()))
+    documented = set(re.findall(r"--[a-z-]+", (ROOT / "docs/reference/commands.md").read_text()))
     options = {
         option
         for command in typer.main.get_command(app).commands.values()

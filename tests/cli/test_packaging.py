@@ -17,13 +17,15 @@ ROOT = Path(__file__).parents[2]
 
 
 def test_documented_job_file_is_valid(tmp_path):
-    text = (ROOT / "docs/job-file.md").read_text()
+    text = (ROOT / "docs/reference/job-file.md").read_text()
     (tmp_path / "job.toml").write_text(re.search(r"```toml\n(.*?)```", text, re.S)[1])
     assert run_json_command("plan", tmp_path / "job.toml")["parameter_count"] > 0
 
 
 def test_every_command_is_documented():
-    documented = re.findall(r"^\| `([a-z-]+)[ `]", (ROOT / "docs/commands.md").read_text(), re.M)
+    documented = re.findall(
+        r"^\| `([a-z-]+)[ `]", (ROOT / "docs/reference/commands.md").read_text(), re.M
+    )
     assert {command.name for command in app.registered_commands} <= set(documented)
 
 

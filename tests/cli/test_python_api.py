@@ -35,7 +35,9 @@ def run_script(path, working_directory):
 
 
 def test_documented_example_runs_as_a_script_without_a_main_guard(tmp_path):
-    example = re.search(r"```python\n(.*?)```", (ROOT / "docs/python-api.md").read_text(), re.S)[1]
+    example = re.search(
+        r"```python\n(.*?)```", (ROOT / "docs/reference/python-api.md").read_text(), re.S
+    )[1]
     (tmp_path / "script.py").write_text(example)
     assert run_script("script.py", tmp_path).split() == ["finished", "(2000,)", "complete", "True"]
 

@@ -1,1 +1,1 @@
-"""The outside checker and its fault scenarios. docs/fault-testing.md describes both."""
+"""The outside checker and its fault scenarios. docs/internals/fault-testing.md describes both."""

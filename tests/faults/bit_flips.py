@@ -3,7 +3,7 @@
     python -m tests.faults.bit_flips DIRECTORY [--target TARGET] [--coordinator] [TRAIN_OPTION...]
 
 After each flip it waits for the publication of a step that began later. The directory of a run
-that stalls, fails or publishes a wrong hash is kept. docs/integrity.md has the results.
+that stalls, fails or publishes a wrong hash is kept. docs/internals/integrity.md has the results.
 """
 
 import argparse

@@ -64,7 +64,7 @@ def assert_no_worker_errors(coordinator_directory):
 
 
 def combine_chunk_digests(tensors, chunk_digests):
-    """Return the weights hash of docs/hashes.md from the hexadecimal digests of all chunks."""
+    """Return the weights hash of hashes.md from the hexadecimal digests of all chunks."""
     digests, tensor_digests = map(bytes.fromhex, chunk_digests), []
     for name, row_count, column_count, chunk_count in tensors:
         header = name.encode() + b"\0" + struct.pack("<QQ", row_count, column_count)

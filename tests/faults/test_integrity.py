@@ -1,4 +1,4 @@
-"""Flipped bits and wrong arithmetic are repaired before publication; see docs/integrity.md."""
+"""Flipped bits and wrong arithmetic are repaired before publication; see integrity.md."""
 
 from dataclasses import replace
 

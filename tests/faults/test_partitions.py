@@ -80,7 +80,7 @@ def test_machine_reaches_only_its_peers(start_cluster):
 
 @pytest.mark.parametrize("machine_count", [5, 7])
 def test_leader_is_partitioned_with_a_minority_of_machines(start_cluster, machine_count):
-    """A new leader needs four of five machines, or five of seven (docs/fault-model.md)."""
+    """A new leader needs four of five machines, or five of seven (fault-model.md)."""
     cluster = start_cluster(machine_count=machine_count, coordinator_count=3, is_isolated=True)
     minority = [faults.find_leader(cluster), "etcd-0", "machine-0", "machine-1"]
     faults.partition_network(cluster, minority)

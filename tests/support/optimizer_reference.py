@@ -1,4 +1,4 @@
-"""docs/optimizer.md and docs/hashes.md on Python integers, sharing no code with the product."""
+"""optimizer.md and hashes.md on Python integers, sharing no code with the product."""
 
 import hashlib
 import math

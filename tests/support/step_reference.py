@@ -1,4 +1,4 @@
-"""The whole training step of docs/numerics.md and docs/optimizer.md, one sample at a time.
+"""The whole training step of numerics.md and optimizer.md, one sample at a time.
 
 It is written from those pages, on Python integers, and shares no code with the product.
 """

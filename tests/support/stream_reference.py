@@ -1,11 +1,11 @@
-"""The stream as a plain filtered list, from the listings in docs/data-formats.md."""
+"""The stream as a plain filtered list, from the listings in docs/reference/data-formats.md."""
 
 import itertools
 import re
 from pathlib import Path
 
 SPECIFICATION = {}
-_PAGE = Path(__file__).parents[2] / "docs" / "data-formats.md"
+_PAGE = Path(__file__).parents[2] / "docs" / "reference" / "data-formats.md"
 exec("\n".join(re.findall(r"```python\n(.*?)```", _PAGE.read_text(), re.DOTALL)), SPECIFICATION)
 draw = SPECIFICATION["draw"]
 

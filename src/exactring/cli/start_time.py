@@ -1,4 +1,4 @@
-"""When the interpreter was started (journal/bug-new-stop-misses-starting-coordinator.md)."""
+"""When the interpreter was started (journal/bugs/new-stop-misses-starting-coordinator.md)."""
 
 import os
 import time

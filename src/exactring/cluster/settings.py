@@ -11,7 +11,7 @@ from exactring.storage.ledger.entry import LedgerEntry
 
 DEFAULT_FAILURE_TIMEOUT_S = 5.0
 DEFAULT_BACKUP_INTERVAL_S = 300.0
-# Below 1, one flipped bit in a worker can publish wrong hashes (docs/integrity.md).
+# Below 1, one flipped bit in a worker can publish wrong hashes (docs/internals/integrity.md).
 DEFAULT_RECOMPUTE_FRACTION = 1.0
 DEFAULT_ARCHIVE_COUNT = 16  # as many intervals of a replay can run at once
 MIN_DEFAULT_ARCHIVE_INTERVAL = 1000

@@ -1,4 +1,4 @@
-"""The one place that opens a bundle, which is untrusted input (docs/bundle-format.md).
+"""The one place that opens a bundle, which is untrusted input (docs/reference/bundle-format.md).
 
 SHA256SUMS is read once. Every later read is compared with it, so all results of one BundleFiles
 describe the bundle hash that it reports, even if the directory is replaced meanwhile.

@@ -32,7 +32,7 @@ class ValueSummary(Spec, frozen=True, kw_only=True):
 
 
 class StoredDistributions(Spec, frozen=True, kw_only=True):
-    """Counts of the included records. docs/data-formats.md defines the bins."""
+    """Counts of the included records. docs/reference/data-formats.md defines the bins."""
 
     dataset_hash: str
     columns: dict[str, Annotated[dict[BinIndex, BinCount], Meta(min_length=1)]]

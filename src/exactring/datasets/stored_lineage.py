@@ -19,7 +19,7 @@ _TIME_PARTITION = re.compile(
 
 
 class CellHashes(msgspec.Struct, frozen=True, kw_only=True):
-    """The hashes of the values of a source's included records (docs/data-formats.md)."""
+    """The hashes of the values of a source's included records (docs/reference/data-formats.md)."""
 
     used: str  # the weight, and the features that are numbers or dates
     columns: dict[str, tuple[str, str]] = {}  # each other column's values, and its notation

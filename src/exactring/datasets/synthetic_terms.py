@@ -1,4 +1,4 @@
-"""The levels and the score of version 2 of the synthetic source; docs/data-formats.md has both.
+"""The levels and the score of version 2 of the synthetic source; data-formats.md has both.
 
 The score sums slopes, thresholds, products and conjunctions of *factors*: the leading numeric
 columns and the effects of the leading keys. The terms' weights fall slowly with their rank, so a

@@ -42,7 +42,7 @@ class Dialect:
     # Whether a note with as many fields as the header keeps a global index. None: only with
     # excluded_rows, whose indices may count it.
     keeps_padded_notes: bool | None = None
-    reader_version: int = DEFAULT_READER_VERSION  # others rebuild datasets; see docs/data.md
+    reader_version: int = DEFAULT_READER_VERSION  # others rebuild datasets; see docs/guides/data.md
     reads_bytes_as_uuids: bool = False  # `rebuild` sets it for files that lost that Parquet type
 
     def __post_init__(self) -> None:
@@ -103,7 +103,7 @@ class ColumnFilter:
 
 @dataclass(frozen=True, kw_only=True)
 class PrepareOptions:
-    """What `prepare` makes of the rows; docs/data.md describes each option."""
+    """What `prepare` makes of the rows; docs/guides/data.md describes each option."""
 
     label: str
     positive_labels: Sequence[str] = ()

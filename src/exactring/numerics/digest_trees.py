@@ -1,4 +1,4 @@
-"""The SHA-256 trees of chunks (docs/hashes.md), rehashed only above the leaves that changed."""
+"""The SHA-256 trees of chunks (hashes.md), rehashed only above the leaves that changed."""
 
 from typing import NamedTuple
 

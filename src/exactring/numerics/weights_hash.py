@@ -1,4 +1,4 @@
-"""The weights hash of docs/hashes.md: chunk digests, tensor digests, and their root."""
+"""The weights hash of docs/reference/hashes.md: chunk digests, tensor digests, and their root."""
 
 import hashlib
 import struct

@@ -3,7 +3,7 @@
 Each object names its writer in its metadata. The writer of the first object owns the prefix, and a
 later command takes it over, so that a killed one blocks nobody. Every upload reads the object's
 ETag, then confirms the ownership, and is conditional on that ETag. So a delayed upload of a former
-owner replaces nothing (journal/bug-new-two-writers-of-one-prefix.md).
+owner replaces nothing (journal/bugs/new-two-writers-of-one-prefix.md).
 """
 
 import contextlib

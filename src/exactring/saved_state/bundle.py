@@ -1,4 +1,4 @@
-"""Reading an audit bundle (docs/bundle-format.md). Imports neither NumPy nor Numba."""
+"""Reading an audit bundle (docs/reference/bundle-format.md). Imports neither NumPy nor Numba."""
 
 import functools
 from collections.abc import Iterator

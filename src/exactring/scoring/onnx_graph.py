@@ -1,4 +1,4 @@
-"""The forward pass of docs/numerics.md as a float32 ONNX graph. Needs the `onnx` extra."""
+"""The forward pass of numerics.md as a float32 ONNX graph. Needs the `onnx` extra."""
 
 from typing import Any
 

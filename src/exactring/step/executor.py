@@ -1,4 +1,4 @@
-"""One worker's data plane for one generation; docs/ring.md describes the algorithm.
+"""One worker's data plane for one generation; docs/internals/ring.md describes the algorithm.
 
 Failpoints, each hit once per segment or hop:
 

@@ -1,4 +1,4 @@
-"""In every step, another worker recomputes a few rows of each slice (docs/integrity.md).
+"""In every step, another worker recomputes a few rows of each slice (docs/internals/integrity.md).
 
 The rows leave before the slice's gradients, and the checker needs only its own dense weights. So
 they reach it no later than any total that depends on that slice, and the step gains no hop. The

@@ -1,4 +1,4 @@
-"""The frames of a ring link; docs/ring.md has the format."""
+"""The frames of a ring link; docs/internals/ring.md has the format."""
 
 import struct
 import time

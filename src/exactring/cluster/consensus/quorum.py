@@ -1,4 +1,4 @@
-"""The quorum rules, as pure functions. docs/fault-model.md explains why they suffice."""
+"""The quorum rules, as pure functions. docs/internals/fault-model.md explains why they suffice."""
 
 from collections.abc import Collection, Iterable
 

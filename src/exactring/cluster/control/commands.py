@@ -2,7 +2,7 @@
 
 A stop is identified by its time. It binds every coordinator that did not find it in the store when
 its process started, so clocks are compared only for a stop during that start
-(journal/bug-3.20-stop-forgotten.md).
+(journal/bugs/3.20-stop-forgotten.md).
 """
 
 from collections.abc import Collection

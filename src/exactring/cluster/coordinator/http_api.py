@@ -1,4 +1,4 @@
-"""The HTTP API. docs/operations.md lists the routes."""
+"""The HTTP API. docs/guides/operations.md lists the routes."""
 
 import asyncio
 import time

@@ -1,7 +1,7 @@
 """The child process that ends a coordinator whose port no longer answers.
 
 It adds up intervals, and reads no clock, so a suspension of both processes counts as one interval.
-journal/bug-damaged-coordinator-hangs.md has the reason for each rule.
+journal/bugs/damaged-coordinator-hangs.md has the reason for each rule.
 """
 
 import errno

@@ -1,1 +1,1 @@
-"""A replay whose intervals between checkpoints run side by side (docs/audit.md)."""
+"""A replay whose intervals between checkpoints run side by side (docs/guides/audit.md)."""

@@ -1,7 +1,7 @@
 """Giving each forked process its own, checked copy of the kernels' code and constant tables.
 
 A fork shares those pages. So one flipped bit would reach a worker, its checker, and every process
-that replaces them (journal/bug-new-flip-in-shared-kernel-page.md).
+that replaces them (journal/bugs/new-flip-in-shared-kernel-page.md).
 """
 
 import ctypes

@@ -1,7 +1,7 @@
 """Finding a paused worker for which its machine waits.
 
 Its locks cannot be taken away, because it would finish its write when it continues. So its parent
-kills it (journal/bug-new-paused-worker-blocks-machine.md).
+kills it (journal/bugs/new-paused-worker-blocks-machine.md).
 """
 
 import time

@@ -1,6 +1,6 @@
 """The form of a key that survives another export: 00007, L-007 and l7 become 7, L7 and L7.
 
-Stored digests depend on it, so docs/data-formats.md specifies it.
+Stored digests depend on it, so docs/reference/data-formats.md specifies it.
 """
 
 import sys

@@ -1,4 +1,4 @@
-"""Hashes of a column's values that survive saving its file again (docs/data-formats.md).
+"""Hashes of a column's values that survive saving its file again (docs/reference/data-formats.md).
 
 Lineage files store them, so a change to any rule here needs a new reader version.
 """

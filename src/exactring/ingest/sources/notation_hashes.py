@@ -1,4 +1,4 @@
-"""Telling an edit from another spelling in a column of unknown meaning (docs/data-formats.md).
+"""Telling an edit from another spelling in a column of unknown meaning (data-formats.md).
 
 No list of the spellings that tools convert is complete. This lists the opposite: forms within
 which no tool changes a value. A cell is reduced to its form, or kept whole if it has none. So if

@@ -1,4 +1,4 @@
-"""The constants of the network arithmetic in docs/numerics.md, and each layer's parameters."""
+"""The constants of the network arithmetic in numerics.md, and each layer's parameters."""
 
 from fractions import Fraction
 from typing import NamedTuple

@@ -3,7 +3,7 @@
 A table is the plain encoding of the level, plus a piecewise linear function whose slopes are the
 tensor levels.increments, plus a sparse term for single levels from the tensor levels.offsets.
 Both gradients are linear in the samples' deltas, so they are exact for any split of a batch.
-docs/numerics.md has the arithmetic.
+docs/reference/numerics.md has the arithmetic.
 """
 
 from typing import NamedTuple

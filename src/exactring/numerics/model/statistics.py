@@ -16,7 +16,7 @@ FIRST_SATURATION_INDEX = 5  # activations at their upper bound
 FIRST_OVERFLOW_INDEX = 6  # samples whose deltas overflow
 LAYER_STRIDE = 2
 EMBEDDING_LAYER = -1  # the layer index of the overflow count of the embedding deltas
-# The last statistics serve the checks of docs/integrity.md, and wrap modulo 2**64.
+# The last statistics serve the checks of docs/internals/integrity.md, and wrap modulo 2**64.
 BALANCE_INDEX = -1  # the values produced minus the values used; see block_checksums.py
 DENSE_TOTAL_INDEX = -2  # the sum of all dense gradient sums, predicted from their factors
 EMBEDDING_TOTAL_INDEX = -3  # the same for the embedding gradient sums

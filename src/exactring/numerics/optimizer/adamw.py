@@ -1,4 +1,4 @@
-"""The AdamW update of a vector of values in 32-bit lanes, as docs/optimizer.md specifies it.
+"""The AdamW update of a vector of values in 32-bit lanes, as optimizer.md specifies it.
 
 The moments of a value share one word. Its high half is the second moment as a small floating-point
 code, and its low half is the first moment in units of the same exponent. So the update needs no

@@ -34,7 +34,7 @@ _GOLDEN_RATIO = 0x9E3779B9  # 32 fraction bits
 
 
 class Coefficients(NamedTuple):
-    """One row of the table that the update kernels read. docs/optimizer.md defines the fields."""
+    """One row of the table that the update kernels read. optimizer.md defines the fields."""
 
     total_right_shift: int
     total_left_shift: int

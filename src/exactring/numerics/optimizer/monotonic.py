@@ -1,4 +1,4 @@
-"""The bounds on single weights that make a model monotonic, as docs/numerics.md specifies them.
+"""The bounds on single weights that make a model monotonic, as numerics.md specifies them.
 
 Each value of the network has a sign: 1 if it rises with the risk that the constraints declare, -1
 if it falls, and 0 if no constrained column reaches it. Weights must preserve these signs.

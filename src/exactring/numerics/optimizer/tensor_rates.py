@@ -1,6 +1,6 @@
 """How the learning rate, the weight decay and Adam's epsilon differ between tensors.
 
-docs/optimizer.md specifies the rules, and journal/numerics-version-2.md has the experiments.
+optimizer.md specifies the rules, and journal/numerics-version-2.md has the experiments.
 """
 
 import math

@@ -1,4 +1,4 @@
-"""Lossless packing of gradient sums and weight differences; docs/ring.md has the format.
+"""Lossless packing of gradient sums and weight differences; docs/internals/ring.md has the format.
 
 A block of 64 values is empty, full or masked. A full block travels at the bit width of its largest
 value. A masked block sends a mask of its non-zero values, which are pooled into full blocks of

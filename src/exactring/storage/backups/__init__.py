@@ -1,1 +1,1 @@
-"""The format of a backup outside the cluster (docs/backups.md)."""
+"""The format of a backup outside the cluster (docs/guides/backups.md)."""

@@ -1,4 +1,4 @@
-"""An immutable file of chunk states, followed by their index (docs/run-formats.md)."""
+"""An immutable file of chunk states, followed by their index (docs/reference/run-formats.md)."""
 
 import hashlib
 import os

@@ -1,4 +1,4 @@
-"""Ledger entries and their hash chain. docs/run-formats.md specifies both."""
+"""Ledger entries and their hash chain. docs/reference/run-formats.md specifies both."""
 
 import hashlib
 import json

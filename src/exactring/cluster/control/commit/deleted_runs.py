@@ -1,7 +1,7 @@
 """Whether a head is an outdated copy of a run that its later voters have deleted.
 
 Readers get no head until its last step is recomputed. If that step is unknown or is of another
-job revision, a new run begins from the copy (journal/bug-new-stale-voter-revives-deleted-run.md).
+job revision, a new run begins from the copy (journal/bugs/new-stale-voter-revives-deleted-run.md).
 """
 
 from collections.abc import Iterable

@@ -1,6 +1,6 @@
 """Noticing a proposed record that no machine delays, and that is still not published.
 
-Only damaged memory leads there (journal/bug-new-ignored-proposal-stalls.md).
+Only damaged memory leads there (journal/bugs/new-ignored-proposal-stalls.md).
 """
 
 from collections.abc import Sequence

@@ -209,7 +209,7 @@ class Handover:
 
         An idle run keeps its voters, or a shutdown would leave only two. They go if machines have
         joined to replace them, or if a paused or failed run could never admit a replacement
-        (journal/bug-new-idle-leave-removes-voters.md).
+        (journal/bugs/new-idle-leave-removes-voters.md).
         """
         assert publisher.published is not None
         record, names = publisher.published.record, self._context.leaving_machines

@@ -1,4 +1,4 @@
-"""Learning of the job's end from other machines (journal/bug-6.30-late-worker-never-exits.md)."""
+"""Learning of the job's end from other machines (journal/bugs/6.30-late-worker-never-exits.md)."""
 
 import asyncio
 import random

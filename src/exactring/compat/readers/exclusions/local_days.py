@@ -1,7 +1,7 @@
 """Days that a later export writes as midnight in a time zone, which in UTC may be the day before.
 
 Exclusions compare instants in UTC. Only in a column that had whole days when they first applied is
-such a cell the day that it names (journal/bug-new-local-midnight-escapes-exclusion.md).
+such a cell the day that it names (journal/bugs/new-local-midnight-escapes-exclusion.md).
 """
 
 from dataclasses import replace

@@ -2,7 +2,7 @@
 
 Folding does not keep the order of text, so a key gets the padding of the ends instead. A variant's
 difference names what had to change. The first input with a key in the range decides: if it has one
-as written, the differences of its variants mark other keys (journal/bug-new-text-range-lapses.md).
+as written, the differences of its variants mark other keys (journal/bugs/new-text-range-lapses.md).
 """
 
 import heapq

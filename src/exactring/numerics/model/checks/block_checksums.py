@@ -2,7 +2,7 @@
 
 A producer adds the sum of what it stores to the statistic BALANCE_INDEX, and the last consumer
 subtracts the sum of what is in memory then. All coefficients are odd, so any flipped bit leaves a
-remainder modulo 2**32. docs/integrity.md lists the checks.
+remainder modulo 2**32. docs/internals/integrity.md lists the checks.
 """
 
 from typing import Any

@@ -1,4 +1,4 @@
-"""Which samples run backward under optimizer.backward_sampling; docs/numerics.md specifies it.
+"""Which samples run backward under optimizer.backward_sampling; numerics.md specifies it.
 
 A sample is kept with probability |error| / threshold, rounded up to a power of two, and its error
 is divided by that probability. So the gradient sums stay unbiased, per-sample and exact.
