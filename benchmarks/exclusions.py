@@ -11,6 +11,7 @@ import numpy as np
 import psutil
 
 from exactring.datasets.bitmaps import Bitmaps, open_bitmap
+from exactring.job.hashes import hash_job
 from exactring.job.job_file import (
     DataSection,
     JobFile,
@@ -19,14 +20,7 @@ from exactring.job.job_file import (
     summarize_synthetic,
 )
 from exactring.job.record_sets import pack_ranges
-from exactring.job.spec import (
-    MAX_PACKED_RANGE_COUNT,
-    Exclusion,
-    Job,
-    RecordSet,
-    SyntheticSpec,
-    hash_job,
-)
+from exactring.job.spec import MAX_PACKED_RANGE_COUNT, Exclusion, Job, RecordSet, SyntheticSpec
 from exactring.numerics.sampling.ranges import merge_ranges
 from exactring.numerics.sampling.schedule import Schedule
 

@@ -16,13 +16,14 @@ from exactring.audit.report.page import write_report
 from exactring.audit.verify import verify_bundle
 from exactring.errors import InputError, MismatchError
 from exactring.ingest.options import ColumnFilter
-from exactring.job.spec import Job, hash_job
+from exactring.job.hashes import hash_job
+from exactring.job.spec import Job
 from exactring.saved_state.bundle import Bundle
 from exactring.saved_state.checksums import write_checksums
-from tests.replay.test_replay import write_warm_job
 from tests.support.bundles import edit_summary, forge_job, forge_ledger, train_and_export
 from tests.support.commands import run_command
 from tests.support.loan_runs import build_loans
+from tests.support.replay.replay import write_warm_job
 
 EXCLUSIONS = "".join(
     f'[[data.exclusions]]\nstart = 100\nstop = 200\nfrom_step = {step}\nreason = "duplicate"\n'

@@ -6,7 +6,7 @@ import pytest
 
 from exactring import api
 from exactring.errors import InputError
-from tests.audit.test_rebuild import JOB, build_bundle, build_rows
+from tests.support.audit.rebuild import JOB, build_bundle, build_rows
 
 ROWS = build_rows(0).select(["income", "note", "default"])
 

@@ -13,7 +13,7 @@ from exactring.audit.report.page import write_report
 from exactring.audit.verify import verify_bundle
 from exactring.compat.readers.job_loading import load_job
 from exactring.errors import InputError, MismatchError
-from exactring.job.spec import hash_job
+from exactring.job.hashes import hash_job
 from exactring.saved_state.bundle import Bundle
 from exactring.scoring.float_export import export_float_model
 from tests.support.bundles import forge_job, forge_ledger, train_and_export

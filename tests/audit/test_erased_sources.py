@@ -13,7 +13,7 @@ import pytest
 
 from exactring.audit.rebuild import rebuild_dataset
 from exactring.errors import InputError, MismatchError
-from tests.audit.test_rebuild import JOB, build_bundle, build_rows, edit_lineage, write_rows
+from tests.support.audit.rebuild import JOB, build_bundle, build_rows, edit_lineage, write_rows
 from tests.support.bundles import train_and_export
 
 EXCLUDED_INDICES = 0, 17, 599

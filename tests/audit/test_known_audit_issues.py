@@ -9,7 +9,7 @@ from exactring.audit.rebuild import rebuild_dataset
 from exactring.audit.verify import verify_bundle
 from exactring.errors import MismatchError
 from exactring.saved_state.bundle import Bundle
-from tests.audit.test_rebuild import JOB, ROW_COUNT, build_bundle, build_rows, write_rows
+from tests.support.audit.rebuild import JOB, ROW_COUNT, build_bundle, build_rows, write_rows
 from tests.support.bundles import forge_job, train_and_export
 
 

@@ -9,7 +9,7 @@ from exactring import api
 from exactring.audit.verify import verify_bundle
 from exactring.errors import InputError, MismatchError
 from exactring.saved_state.bundle import Bundle
-from tests.audit.test_rebuild import JOB, build_bundle, build_rows
+from tests.support.audit.rebuild import JOB, build_bundle, build_rows
 from tests.support.bundles import forge_job, train_and_export
 from tests.support.commands import run_command
 

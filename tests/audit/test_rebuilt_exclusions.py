@@ -7,15 +7,15 @@ import pytest
 
 from exactring import api
 from exactring.audit.rebuild import rebuild_dataset
-from exactring.compat.readers.job_loading import collect_value_exclusions
 from exactring.datasets.lineage_revisions import merge_lineages
-from exactring.datasets.stored_exclusions import encode_exclusions, read_dataset_exclusions
+from exactring.datasets.stored_exclusions import read_dataset_exclusions
 from exactring.datasets.stored_notation import read_notation
 from exactring.errors import MismatchError
 from exactring.ingest.options import ColumnFilter
-from tests.audit.test_rebuild import JOB, build_bundle, build_rows, edit_lineage, write_rows
+from tests.support.audit.rebuild import JOB, build_bundle, build_rows, edit_lineage, write_rows
+from tests.support.audit.rebuilt_exclusions import collect_claims
 from tests.support.bundles import train_and_export
-from tests.support.exclusions import exclude_values, write_job_file
+from tests.support.exclusions import exclude_values
 
 SECTION = '[[data.exclusions]]\ncolumn = "id"\n'
 
@@ -34,12 +34,6 @@ def test_a_second_rebuild_keeps_the_exclusions(tmp_path, format_version, job_tex
     rebuild_dataset(bundle, source, tmp_path / "rebuilt")
     expected = read_dataset_exclusions(tmp_path / "dataset")
     assert expected.items and read_dataset_exclusions(tmp_path / "rebuilt") == expected
-
-
-def collect_claims(dataset, *selections):
-    """Return the exclusions of the lineage of a job that has selections on column id."""
-    job_path = write_job_file(dataset, *(f'column = "id"\n{text}' for text in selections))
-    return json.loads(encode_exclusions(collect_value_exclusions(job_path, dataset, [])))
 
 
 @pytest.mark.parametrize("first_selections", [[], ['values = ["L7"]']])

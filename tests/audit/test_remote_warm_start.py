@@ -9,7 +9,7 @@ from exactring.audit.run_settings import load_run_settings
 from exactring.cluster.settings import RunOptions
 from exactring.object_store import StoreUnavailableError
 from exactring.storage.directories.resolved_job import store_job_inputs
-from tests.audit.test_rebuild import JOB, build_bundle, build_rows
+from tests.support.audit.rebuild import JOB, build_bundle, build_rows
 from tests.support.s3_server import BUCKET, S3Server, requires_s3
 
 

@@ -4,10 +4,16 @@ import pytest
 
 from exactring.audit.rebuild import rebuild_dataset
 from exactring.errors import MismatchError
-from tests.audit.test_rebuild import ROW_COUNT, build_bundle, build_rows, edit_lineage, write_rows
-from tests.audit.test_rebuilt_exclusions import collect_claims
-from tests.ingest.test_prepare_resume import interrupt_saves
+from tests.support.audit.rebuild import (
+    ROW_COUNT,
+    build_bundle,
+    build_rows,
+    edit_lineage,
+    write_rows,
+)
+from tests.support.audit.rebuilt_exclusions import collect_claims
 from tests.support.exclusions import exclude_values
+from tests.support.ingest.prepare_resume import interrupt_saves
 
 FILE_COUNT = 4
 
@@ -19,7 +25,7 @@ def erased_bundle(tmp_path, monkeypatch):
         write_rows(tmp_path / "loans" / f"{index}.csv", build_rows(index))
     filters = [exclude_values("id", "L150")]
     bundle = build_bundle(tmp_path, tmp_path / "loans", keys=["id"], excluded_filters=filters)
-    monkeypatch.setattr("exactring.compat.readers.checkpoints.MAX_INTERVAL_S", 0)
+    monkeypatch.setattr("exactring.ingest.checkpoints.MAX_INTERVAL_S", 0)
     monkeypatch.setattr(
         "exactring.compat.readers.fitting.schema.INFERENCE_ROW_COUNT", ROW_COUNT // 2
     )

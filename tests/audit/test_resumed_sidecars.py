@@ -9,9 +9,9 @@ from exactring.cluster.run_reader import open_run
 from exactring.datasets.stored_lineage import read_dataset_lineage
 from exactring.datasets.stored_notation import StoredNotation, encode_notation
 from exactring.storage.directories.preprocessing_files import SIDECAR_NAMES
-from tests.audit.test_rebuild import JOB, build_rows, write_rows
-from tests.cli.test_job_edits import prepare_customers, write_customer_job
+from tests.support.audit.rebuild import JOB, build_rows, write_rows
 from tests.support.backups import train_job
+from tests.support.cli.job_edits import prepare_customers, write_customer_job
 from tests.support.commands import run_command
 
 pytestmark = pytest.mark.slow

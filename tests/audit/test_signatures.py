@@ -1,7 +1,6 @@
 """Signed bundles and replay results, with keys and checks from the `openssl` command."""
 
 import shutil
-import subprocess
 
 import pytest
 
@@ -11,20 +10,10 @@ from exactring.audit.signatures import load_fingerprints
 from exactring.audit.verify import verify_bundle
 from exactring.errors import InputError, MismatchError
 from exactring.saved_state.checksums import write_checksums
+from tests.support.audit.signatures import create_key_pair, run_openssl
 from tests.support.commands import run_command
 
 pytestmark = pytest.mark.skipif(not shutil.which("openssl"), reason="openssl is not installed")
-
-
-def run_openssl(*arguments):
-    subprocess.run(["openssl", *map(str, arguments)], check=True, capture_output=True)
-
-
-def create_key_pair(directory, name, algorithm="ed25519"):
-    private_path, public_path = directory / f"{name}.key", directory / f"{name}.pub"
-    run_openssl("genpkey", "-algorithm", algorithm, "-out", private_path)
-    run_openssl("pkey", "-in", private_path, "-pubout", "-out", public_path)
-    return private_path, public_path
 
 
 def verify_with_openssl(path, public_path):

@@ -16,8 +16,9 @@ from exactring.audit.export import export_bundle
 from exactring.audit.verify import verify_bundle
 from exactring.errors import InputError, MismatchError
 from exactring.job import record_sets
+from exactring.job.hashes import hash_job
 from exactring.job.record_sets import hash_step_exclusions, pack_ranges
-from exactring.job.spec import Exclusion, RecordSet, hash_job, hash_json
+from exactring.job.spec import Exclusion, RecordSet, hash_json
 from exactring.object_store import parse_path
 from exactring.saved_state.bundle import Bundle
 from exactring.saved_state.checksums import write_checksums

@@ -1,7 +1,7 @@
 """`init --warm-start` keeps the epochs over the records that the parent trained on."""
 
 from exactring import api
-from tests.audit.test_rebuild import JOB, build_bundle, build_rows
+from tests.support.audit.rebuild import JOB, build_bundle, build_rows
 
 
 def test_exclusion_of_the_parent_job_does_not_shorten_the_next_job(tmp_path):

@@ -1,7 +1,6 @@
 import tomllib
 from decimal import Decimal
 
-import numpy as np
 import pyarrow as pa
 import pytest
 
@@ -9,25 +8,14 @@ from exactring import api
 from exactring.compat.readers.job_loading import load_job
 from exactring.datasets.manifest import read_data_summary
 from exactring.errors import InputError
+from exactring.job.hashes import hash_job
 from exactring.job.job_file import ModelSection, OptimizerSection
 from exactring.job.layout import Layout
-from exactring.job.spec import DataSummary, hash_job
+from exactring.job.spec import DataSummary
 from exactring.numerics.model.checks.bounds import prove_bounds
 from exactring.tuning import job_writer, trials
 from exactring.tuning.settings import build_job, choose_settings
-
-
-def build_loans(row_count, seed=0):
-    random = np.random.default_rng(seed)
-    income, region = random.normal(size=row_count), random.integers(8, size=row_count)
-    logits = -2 + 3 * (abs(income) < 0.4) + 2 * (region == 3)
-    columns = {
-        "income": income,
-        "region": [f"R{index}" for index in region],
-        "exposure": random.integers(4, size=row_count),
-        "default": random.random(row_count) < 1 / (1 + np.exp(-logits)),
-    }
-    return pa.table(columns)
+from tests.support.cli.init_command import build_loans
 
 
 def test_the_file_spells_out_every_setting_and_has_the_reported_hash(tmp_path):

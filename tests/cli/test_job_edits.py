@@ -6,6 +6,11 @@ import shutil
 
 import pytest
 
+from tests.support.cli.job_edits import (
+    count_next_exclusions,
+    prepare_customers,
+    write_customer_job,
+)
 from tests.support.commands import (
     COMMAND_TIMEOUT_S,
     run_command,
@@ -19,34 +24,11 @@ from tests.support.ports import find_free_ports
 
 pytestmark = pytest.mark.slow
 EXCLUSION = "[[data.exclusions]]\nstart = 0\nstop = 5000\nfrom_step = 7\n"
-DATASET_JOB = (
-    'steps = 12\nglobal_batch_size = 64\n[data]\npath = "dataset"\n[model]\nhidden_sizes = [32]\n'
-)
 
 
 def train_job(job, run, *options, exit_code=0):
     options = "--run-dir", run, "--threads", 1, *options
     return run_json_command("train", job, *options, exit_code=exit_code)
-
-
-def prepare_customers(directory, name, customer_count, *options):
-    """Each customer has 10 records."""
-    rows = (f"C{i % customer_count},{i % 97},{i % 7 // 6}\n" for i in range(10 * customer_count))
-    (source := directory / f"{name}.csv").write_text("customer,income,default\n" + "".join(rows))
-    options = options or ("--label", "default", "--key", "customer")
-    return run_json_command("prepare", source, *options, "--output", directory / name)
-
-
-def write_customer_job(path, *values):
-    exclusion = f'[[data.exclusions]]\ncolumn = "customer"\nvalues = {json.dumps(values)}\n'
-    path.write_text(DATASET_JOB + (exclusion + "from_step = 7\n" if values else ""))
-    return path
-
-
-def count_next_exclusions(directory, run, name):
-    """Export run, and return how many records of the customers C0 to C100 its bundle excludes."""
-    run_command("export", run, "--output", bundle := directory / f"{name}.bundle")
-    return prepare_customers(directory, name, 101, "--preprocessing", bundle)["excluded_count"]
 
 
 def test_edited_run_refuses_the_earlier_job_and_its_later_bundle(tmp_path):

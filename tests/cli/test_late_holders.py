@@ -4,7 +4,7 @@ from contextlib import ExitStack
 
 import pytest
 
-from tests.cli.test_run_switching import write_dataset_job
+from tests.support.cli.run_switching import write_dataset_job
 from tests.support.commands import (
     COMMAND_TIMEOUT_S,
     list_events,

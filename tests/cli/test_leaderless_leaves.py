@@ -8,8 +8,9 @@ import pytest
 
 from exactring.cluster.handover.peer_book import read_peers
 from exactring.storage.directories.history import HistoryStore
-from tests.cli.test_run_switching import TIMEOUT_S, weeks  # noqa: F401
 from tests.support import commands
+from tests.support.cli.leaderless_leaves import terminate_machines
+from tests.support.cli.run_switching import TIMEOUT_S, weeks  # noqa: F401
 from tests.support.commands import wait_for_status, write_job_file
 from tests.support.ports import find_free_ports
 from tests.support.waiting import wait_until
@@ -36,12 +37,6 @@ def cluster(tmp_path, weeks):  # noqa: F811
         coordinator.terminate()
         coordinator.wait(TIMEOUT_S)
     return weeks, machines
-
-
-def terminate_machines(machines):
-    for machine in machines:
-        machine.terminate()
-    assert [machine.wait(TIMEOUT_S) for machine in machines] == [0] * len(machines)
 
 
 def test_machines_with_new_addresses_take_the_handover(tmp_path, cluster):

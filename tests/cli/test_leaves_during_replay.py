@@ -10,7 +10,7 @@ from exactring.cluster.intervals.messages import PeerReport
 from exactring.cluster.intervals.peer_directory import PeerDirectory
 from exactring.cluster.protocol import Peer
 from exactring.storage.commit_record import MachineId
-from tests.cli.test_planned_leaves import ProcessCluster, terminate_process
+from tests.support.cli.planned_leaves import ProcessCluster, terminate_process
 from tests.support.commands import (
     run_command,
     start_command,

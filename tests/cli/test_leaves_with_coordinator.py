@@ -6,7 +6,7 @@ import pytest
 
 from exactring.cluster.run_reader import open_run
 from exactring.storage.directories.history import HistoryStore
-from tests.cli.test_next_job import Coordinators
+from tests.support.cli.next_job import Coordinators
 from tests.support.commands import (
     COMMAND_TIMEOUT_S,
     ENDLESS_STEP_COUNT,

@@ -12,44 +12,21 @@ from exactring.cluster.run_reader import open_run
 from exactring.storage.directories import inactive_runs
 from exactring.storage.directories.history import HistoryStore
 from exactring.storage.directories.inactive_runs import describe_runs, finish_switch, request_switch
-from tests.cli.test_run_switching import Weeks
+from tests.support.cli.next_job import Coordinators
+from tests.support.cli.run_switching import Weeks
 from tests.support.commands import (
     COMMAND_TIMEOUT_S,
     ENDLESS_STEP_COUNT,
     run_command,
     run_json_command,
-    start_command,
     start_machine,
     wait_for_progress,
     wait_for_status,
     write_job_file,
 )
-from tests.support.ports import find_free_ports
 from tests.support.waiting import wait_until
 
 MARKER_PATH = "checkpoints/step-000000001/marker"
-
-
-class Coordinators:
-    """Starts the coordinators of successive jobs at one URL."""
-
-    def __init__(self, directory):
-        self._directory, [self._port] = directory, find_free_ports(1)
-        self.url = f"http://127.0.0.1:{self._port}"
-
-    def start_job(self, seed, steps, min_workers):
-        """With fewer than all workers, a short job may finish before the last machine joins."""
-        job = write_job_file(self._directory / f"job-{seed}.toml", steps=steps, seed=seed)
-        arguments = ["--run-dir", job.with_suffix(""), "--listen", f"127.0.0.1:{self._port}"]
-        return start_command("coordinator", job, *arguments, "--min-workers", min_workers)
-
-    def stop_first_job(self, lost_machine, min_workers):
-        """Return the last status of a job on three machines, of which one misses its end."""
-        with self.start_job(1, ENDLESS_STEP_COUNT, min_workers):
-            wait_for_status(self.url, lambda status: status.machine_count == 3)
-            wait_for_progress(self.url)
-            lost_machine.kill()
-            return open_run(self.url).stop_job(600)
 
 
 @pytest.fixture

@@ -8,8 +8,8 @@ import pytest
 from exactring.cluster.client import CoordinatorClient
 from exactring.cluster.run_reader import open_run
 from exactring.storage.directories.run_directory import CLUSTER_FILE
-from tests.cli.test_run_switching import write_dataset_job
 from tests.support import commands
+from tests.support.cli.run_switching import write_dataset_job
 from tests.support.commands import (
     list_events,
     run_command,

@@ -5,8 +5,8 @@ import sys
 import pytest
 
 from exactring.storage.directories.history import HistoryStore
-from tests.cli.test_run_switching import weeks  # noqa: F401
 from tests.support import commands
+from tests.support.cli.run_switching import weeks  # noqa: F401
 
 OFFSET_CLOCK_PROGRAM = (
     "import time; get_time = time.time; time.time = lambda: get_time() + 3600;"

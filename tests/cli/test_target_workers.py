@@ -9,11 +9,12 @@ import pytest
 from exactring import api
 from exactring.compat.readers.job_loading import load_job
 from exactring.errors import InputError
+from exactring.job.hashes import hash_job
 from exactring.job.job_file import JobFile, describe_job_file, resolve_job
-from exactring.job.spec import OptimizerSpec, hash_job
+from exactring.job.spec import OptimizerSpec
 from exactring.tuning import job_writer, large_batch
 from exactring.tuning.large_batch import scale_job
-from tests.cli.test_init_command import build_loans
+from tests.support.cli.init_command import build_loans
 from tests.support.commands import run_command, run_json_command
 from tests.support.jobs import build_job
 

@@ -7,9 +7,9 @@ import pytest
 
 from exactring.cluster.handover.peer_book import read_peers
 from exactring.storage.directories.history import HistoryStore
-from tests.cli.test_leaderless_leaves import terminate_machines
-from tests.cli.test_run_switching import TIMEOUT_S, weeks  # noqa: F401
 from tests.support import commands
+from tests.support.cli.leaderless_leaves import terminate_machines
+from tests.support.cli.run_switching import TIMEOUT_S, weeks  # noqa: F401
 from tests.support.commands import ENDLESS_STEP_COUNT, wait_for_status, write_job_file
 from tests.support.waiting import wait_until
 

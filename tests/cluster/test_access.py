@@ -19,6 +19,7 @@ from exactring.storage.directories.run_directory import read_cluster_info
 from exactring.system.files import create_directory, write_durably
 from exactring.transport.endpoint import TlsContexts, open_request_connection
 from exactring.transport.sockets import check_peer_user, create_listener, find_peer_uid
+from tests.support.cluster.access import OTHER_UID, act_as_other_user, requires_ipv6, requires_root
 from tests.support.commands import (
     ENDLESS_STEP_COUNT,
     list_pids,
@@ -28,7 +29,6 @@ from tests.support.commands import (
     write_job_file,
 )
 
-OTHER_UID = 54_321
 PRIVILEGED_REQUESTS = [
     ("POST", "/v1/stop"),
     ("POST", "/v1/retire"),
@@ -36,18 +36,6 @@ PRIVILEGED_REQUESTS = [
     *(("GET", f"/v1/{name}/{'0' * 64}") for name in ("preprocessing", "dataset-path")),
 ]
 MONITORING_REQUESTS = [("GET", "/metrics"), ("GET", "/v1/status")]
-requires_root = pytest.mark.skipif(os.geteuid() != 0, reason="only root can act as another user")
-requires_ipv6 = pytest.mark.skipif(not socket.has_dualstack_ipv6(), reason="IPv6 is disabled")
-
-
-@contextmanager
-def act_as_other_user():
-    "".encode("idna")  # imports the codec, whose file that user may be unable to read
-    os.seteuid(OTHER_UID)
-    try:
-        yield
-    finally:
-        os.seteuid(0)
 
 
 def send_request(port, method, path, tls=None):

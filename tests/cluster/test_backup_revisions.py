@@ -9,8 +9,9 @@ from contextlib import ExitStack
 import pytest
 
 from exactring.cluster.run_reader import open_run
-from tests.cli.test_job_edits import count_next_exclusions, prepare_customers, write_customer_job
 from tests.support.backups import flip_bit, train_job, write_revision
+from tests.support.cli.job_edits import count_next_exclusions, prepare_customers, write_customer_job
+from tests.support.cluster.backup_revisions import finish_job
 from tests.support.commands import (
     COMMAND_TIMEOUT_S,
     ENDLESS_STEP_COUNT,
@@ -180,18 +181,6 @@ def test_a_stop_without_the_machines_succeeds_only_with_a_complete_backup(tmp_pa
         exit_code = 0 if case == "complete" else 5
         run_command("stop", url, exit_code=exit_code)
         assert terminate_processes([coordinator]) == {exit_code}
-
-
-def finish_job(stack, directory, *options):
-    """Return the coordinator, its URL and the workers of a finished job with a backup."""
-    job, options = (
-        write_revision(directory / "job.toml"),
-        ("--backup", directory / "backup", *options),
-    )
-    coordinator, url = start_coordinator(stack, job, directory / "run", *options)
-    workers = [start_machine(stack, url, directory / name, "--threads", 1) for name in "ab"]
-    wait_for_status(url, lambda item: item.state == "finished")
-    return coordinator, url, workers
 
 
 def terminate_processes(processes):

@@ -14,7 +14,7 @@ from exactring.cluster.coordinator.worker_connection import WorkerConnection
 from exactring.cluster.settings import WorkerSettings
 from exactring.cluster.worker.leader.connection import maintain_connection
 from exactring.cluster.worker.resources import Resources
-from tests.cluster.test_done_delivery import HELLO
+from tests.support.cluster.done_delivery import HELLO
 
 TIMEOUT_S = 60
 

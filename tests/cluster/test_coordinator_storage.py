@@ -15,27 +15,13 @@ from exactring.cluster.settings import CoordinatorSettings, RunSettings
 from exactring.cluster.store.election import EPOCH_KEY, RECORD_KEY, ControlStore
 from exactring.storage.directories.history import HistoryStore
 from exactring.system.locks import DirectoryLock
-from tests.cluster.test_damaged_histories import fail_reads
-from tests.support.jobs import build_job
+from tests.support.cluster.coordinator_storage import JOB, MemoryBackend
+from tests.support.cluster.damaged_histories import fail_reads
 from tests.support.ledgers import build_ledger
 from tests.support.records import build_history
 
-JOB = build_job()
 HISTORY = build_history(JOB, build_ledger(JOB)[:6], archive_steps=[2])
 TIMEOUT_S = 20
-
-
-class MemoryBackend(dict):
-    write_count, read = 0, dict.get
-
-    def write_if(self, key, expected, updates):
-        if is_expected := self.get(key) == expected:
-            self.update(updates)
-            self.write_count += 1
-        return is_expected
-
-    def close(self):
-        pass
 
 
 @pytest.fixture

@@ -13,9 +13,9 @@ from exactring.cluster.coordinator.storage import CoordinatorStorage
 from exactring.cluster.settings import CoordinatorSettings, RunSettings
 from exactring.cluster.store.election import ControlStore
 from exactring.system.locks import DirectoryLock, is_directory_locked
-from tests.cli.test_job_edits import prepare_customers, write_customer_job
-from tests.cluster.test_coordinator_storage import JOB, MemoryBackend
 from tests.support.backups import train_job, write_revision
+from tests.support.cli.job_edits import prepare_customers, write_customer_job
+from tests.support.cluster.coordinator_storage import JOB, MemoryBackend
 from tests.support.commands import (
     COMMAND_TIMEOUT_S,
     ENDLESS_STEP_COUNT,

@@ -1,8 +1,6 @@
 """A machine stores no damaged history, and an unreadable copy is replaced from an intact one."""
 
-import errno
 import random
-from pathlib import Path
 
 import pytest
 from msgspec.structs import replace
@@ -14,6 +12,7 @@ from exactring.storage.checkpoints.chunk_file import ChunkState
 from exactring.storage.checkpoints.manifest import hash_chunk_state
 from exactring.storage.commit_record import Retention
 from exactring.storage.directories.history import HistoryStore
+from tests.support.cluster.damaged_histories import fail_reads
 from tests.support.jobs import build_job
 from tests.support.ledgers import build_ledger
 from tests.support.records import build_history
@@ -34,19 +33,6 @@ def create_store(directory, history=FIRST):
     store.store_promise(protocol.Promise(1, "leader"))
     commit_history(store, history)
     return store
-
-
-def fail_reads(monkeypatch, directory, pattern):
-    """Fail each read of the file that now matches pattern, but not of its replacement."""
-    (damaged,), open_file = (directory / "history").glob(pattern), Path.open
-    (link := directory / "damaged-inode").hardlink_to(damaged)
-
-    def open_or_fail(path, mode="r", *arguments, **options):
-        if mode == "rb" and path.exists() and path.samefile(link):
-            raise OSError(errno.EIO, "Input/output error")
-        return open_file(path, mode, *arguments, **options)
-
-    monkeypatch.setattr(Path, "open", open_or_fail)
 
 
 def damage_entry(history, step):

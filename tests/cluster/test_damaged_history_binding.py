@@ -12,9 +12,9 @@ from exactring.errors import IncompleteCopyError
 from exactring.storage.directories import inactive_runs
 from exactring.storage.directories.history import HistoryStore
 from exactring.storage.directories.inactive_runs import describe_runs, store_run_summary
-from tests.cli.test_run_switching import store_exported_run, switch_twice
-from tests.cluster.test_handover_copies import TIMEOUT_S, build_chunk, create_directories
 from tests.support.backups import flip_bit
+from tests.support.cli.run_switching import store_exported_run, switch_twice
+from tests.support.cluster.handover_copies import TIMEOUT_S, build_chunk, create_directories
 from tests.support.jobs import build_job
 from tests.support.ledgers import build_ledger
 from tests.support.records import build_history

@@ -15,7 +15,7 @@ from exactring.storage.directories.history import HistoryStore
 from exactring.storage.directories.run_directory import STORE_FILE, ClusterInfo, write_cluster_info
 from exactring.storage.ledger.entry import decode_entries
 from exactring.system.locks import DirectoryLock
-from tests.cluster.test_history_store import JOB, LEDGER, commit_entries
+from tests.support.cluster.history_store import JOB, LEDGER, commit_entries
 from tests.support.commands import run_command
 
 OLD_STEP, NEW_STEP = 4, 8

@@ -7,18 +7,8 @@ import pytest
 
 from exactring.cluster import protocol
 from exactring.cluster.coordinator import done_delivery
-from exactring.storage.commit_record import MachineId
+from tests.support.cluster.done_delivery import HELLO
 
-HELLO = protocol.Hello(
-    machine=MachineId("a", "disk"),
-    worker_index=0,
-    machine_worker_count=1,
-    host="127.0.0.1",
-    port=1,
-    thread_count=1,
-    computes=True,
-    ring_size=0,
-)
 HEARTBEAT, RECEIVED = protocol.Heartbeat(0.0), protocol.DoneReceived()
 
 

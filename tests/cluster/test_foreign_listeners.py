@@ -17,7 +17,7 @@ from exactring.storage.directories.run_directory import ClusterInfo, ProcessInfo
 from exactring.system.locks import DirectoryLock
 from exactring.transport import sockets
 from exactring.transport.endpoint import open_request_connection
-from tests.cluster.test_access import OTHER_UID, act_as_other_user, requires_ipv6, requires_root
+from tests.support.cluster.access import OTHER_UID, act_as_other_user, requires_ipv6, requires_root
 from tests.support.commands import start_command
 from tests.support.jobs import build_job
 

@@ -6,42 +6,22 @@ import pytest
 from msgspec.structs import replace
 
 from exactring.cluster.chunk_listing import ChunkListing
-from exactring.cluster.protocol import Commit, Promise, Start
+from exactring.cluster.protocol import Promise, Start
 from exactring.cluster.run_reader import DirectoryReader
-from exactring.job.spec import Exclusion, hash_job, hash_job_settings
+from exactring.job.hashes import hash_job
+from exactring.job.spec import Exclusion
 from exactring.storage.checkpoints.chunk_file import ChunkState
 from exactring.storage.checkpoints.manifest import hash_chunk_state, hash_manifest
-from exactring.storage.commit_record import CheckpointId, CommitRecord, MachineId, Retention
+from exactring.storage.commit_record import CheckpointId, MachineId, Retention
 from exactring.storage.directories import blobs, ledger_spool
 from exactring.storage.directories.blobs import DamagedHistoryError
 from exactring.storage.directories.history import HistoryStore
 from exactring.storage.directories.ledger_spool import LedgerSpool, encode_page
 from exactring.storage.ledger.entry import decode_entries
 from exactring.system import files
+from tests.support.cluster.history_store import JOB, LEDGER, MANIFEST, commit_entries
 from tests.support.jobs import build_job
 from tests.support.ledgers import build_ledger
-
-JOB = build_job()
-LEDGER = build_ledger(JOB)
-MANIFEST = bytes(64)
-
-
-def commit_entries(store, sequence, entries, epoch=1, leader_id="leader", jobs=(JOB,), members=()):
-    """Return whether the store accepted a record that ends with entries."""
-    record = CommitRecord(
-        run_id="run",
-        epoch=epoch,
-        sequence=sequence,
-        members=members,
-        settings_hash=hash_job_settings(JOB),
-        job_hashes=tuple(map(hash_job, jobs)),
-        step=entries[-1].step,
-        data_cursor=0,
-        chain_hash=entries[-1].chain_hash,
-        recent_saves=(CheckpointId(entries[-1].step, hash_manifest(MANIFEST)),),
-    )
-    store.store_commit(Commit(record, leader_id, jobs[-1], [MANIFEST]), entries)
-    return store.read_machine_state().record == record
 
 
 @pytest.fixture

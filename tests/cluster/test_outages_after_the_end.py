@@ -5,8 +5,8 @@ from contextlib import ExitStack
 
 import pytest
 
-from tests.cluster.test_backup_revisions import finish_job
 from tests.support import commands
+from tests.support.cluster.backup_revisions import finish_job
 from tests.support.commands import (
     COMMAND_TIMEOUT_S,
     run_command,

@@ -4,30 +4,15 @@ import pytest
 from exactring.cluster.control.copies.placement import defer_moves, place_on_workers
 from exactring.cluster.protocol import Member
 from exactring.cluster.settings import RunOptions
-from exactring.job.layout import Layout
 from exactring.step.collective.plan import RingMember, RingPlan
 from exactring.step.collective.routes import NO_PEER, compute_routes
-from tests.support.jobs import build_job
-
-LAYOUT = Layout(build_job(hidden_sizes=(2048, 2048), categorical_cardinalities=(4_000_000,)))
-
-
-def build_members(worker_counts):
-    return [
-        Member(f"machine-{machine:02d}", "host", index, 1, True)
-        for machine, count in enumerate(worker_counts)
-        for index in range(count)
-    ]
-
-
-def list_held(holders, member_count):
-    return [
-        set(np.flatnonzero((holders == rank).any(axis=1)).tolist()) for rank in range(member_count)
-    ]
-
-
-def place_fresh(members):
-    return place_on_workers(LAYOUT, members, [set() for _ in members], {}, RunOptions())
+from tests.support.cluster.placement import (
+    LAYOUT,
+    build_members,
+    list_held,
+    place_again,
+    place_fresh,
+)
 
 
 @pytest.mark.parametrize("seed", range(8))
@@ -73,10 +58,6 @@ def test_all_workers_of_a_machine_share_its_dense_traffic(rank):
     peers = np.array([hops.peers[: LAYOUT.dense_chunk_count] for hops in routes.reduce.outgoing])
     remote_count = np.count_nonzero((peers != NO_PEER) & (peers // 8 != rank // 8))
     assert remote_count <= 1.5 * LAYOUT.dense_chunk_count / 8
-
-
-def place_again(members, held):
-    return place_on_workers(LAYOUT, members, held, {}, RunOptions())
 
 
 @pytest.mark.parametrize("seed", range(8))

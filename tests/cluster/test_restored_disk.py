@@ -4,21 +4,9 @@ import shutil
 
 import pytest
 
-from exactring.cluster.protocol import Promise
-from exactring.storage.commit_record import MachineId
 from exactring.storage.directories.history import HistoryStore
 from exactring.storage.directories.inactive_runs import describe_runs, finish_switch, request_switch
-from tests.cluster.test_history_store import LEDGER, commit_entries
-
-
-def publish_record(directory, sequence, names, is_published=True):
-    store = HistoryStore(directory)
-    store.open_for_writing()
-    store.store_promise(Promise(1, "leader"))
-    members = tuple(MachineId(name, name) for name in names)
-    assert commit_entries(store, sequence, [LEDGER[sequence - 1]], members=members)
-    if is_published:
-        store.mark_published((1, sequence))
+from tests.support.cluster.restored_disk import publish_record
 
 
 def is_restored(directory):

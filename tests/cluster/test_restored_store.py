@@ -15,7 +15,7 @@ from exactring.cluster.store.sqlite import SqliteBackend
 from exactring.storage.directories.history import HistoryStore
 from exactring.storage.directories.run_directory import STORE_FILE
 from exactring.system.locks import DirectoryLock
-from tests.cluster.test_restored_disk import publish_record
+from tests.support.cluster.restored_disk import publish_record
 from tests.support.jobs import build_job
 
 

@@ -19,8 +19,9 @@ from exactring.cluster.settings import Origin, RunSettings
 from exactring.datasets.lineage_revisions import merge_lineages
 from exactring.errors import InputError, MismatchError
 from exactring.job import record_sets
+from exactring.job.hashes import hash_job, hash_job_settings
 from exactring.job.layout import Layout
-from exactring.job.spec import Exclusion, RecordSet, hash_job, hash_job_settings
+from exactring.job.spec import Exclusion, RecordSet
 from exactring.storage.commit_record import (
     EMPTY_HASH,
     CheckpointId,

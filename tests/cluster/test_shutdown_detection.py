@@ -16,7 +16,7 @@ from exactring.errors import IncompleteCopyError
 from exactring.storage.commit_record import MachineId
 from exactring.storage.directories.history import HistoryStore
 from exactring.storage.directories.inactive_runs import finish_switch, request_switch
-from tests.cluster.test_handover_copies import DataDirectory
+from tests.support.cluster.handover_copies import DataDirectory
 
 
 def leave_with_other_addresses(tmp_path, is_listening):

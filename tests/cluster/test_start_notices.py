@@ -8,7 +8,7 @@ from types import SimpleNamespace
 import pytest
 from msgspec.structs import replace
 
-from exactring.cluster.control.commit.vote_transfers import list_holders
+from exactring.cluster.consensus.vote_transfers import list_holders
 from exactring.cluster.handover import peer_book
 from exactring.cluster.handover.final_attempts import finish_handover
 from exactring.cluster.handover.held_runs import map_run_directories
@@ -22,9 +22,9 @@ from exactring.cluster.worker.resources import Resources
 from exactring.storage.commit_record import MachineId
 from exactring.storage.directories.history import HistoryStore
 from exactring.storage.directories.inactive_runs import list_run_directories
-from tests.cluster.test_handover_copies import TIMEOUT_S, build_chunk
-from tests.cluster.test_history_store import LEDGER, commit_entries
-from tests.cluster.test_vote_transfers import create_cluster, read_states  # noqa: F401
+from tests.support.cluster.handover_copies import TIMEOUT_S, build_chunk
+from tests.support.cluster.history_store import LEDGER, commit_entries
+from tests.support.cluster.vote_transfers import create_cluster, read_states  # noqa: F401
 from tests.support.waiting import wait_until
 
 

@@ -10,7 +10,7 @@ from exactring.cluster.protocol import Promise
 from exactring.storage.directories import inactive_runs
 from exactring.storage.directories.history import HistoryStore
 from exactring.storage.directories.inactive_runs import describe_runs, finish_switch, request_switch
-from tests.cluster.test_history_store import LEDGER, commit_entries
+from tests.support.cluster.history_store import LEDGER, commit_entries
 
 CHUNK_FILE = "checkpoints/step-000000001/all.chunks"
 

@@ -6,7 +6,7 @@ from exactring.cluster.control.copies.placement import defer_moves, place_copies
 from exactring.cluster.protocol import Member
 from exactring.cluster.settings import RunOptions
 from exactring.step.collective.routes import NO_PEER
-from tests.cluster.test_placement import (
+from tests.support.cluster.placement import (
     LAYOUT,
     build_members,
     list_held,

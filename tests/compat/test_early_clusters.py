@@ -12,9 +12,9 @@ import pytest
 
 from exactring import api
 from tests.compat.archives import extract_archive, get_hashes
-from tests.compat.test_release_4 import assert_resumes_checkpoint
 from tests.compat.write_release_4 import serve_job, start_machines
 from tests.support.commands import run_command, run_json_command
+from tests.support.compat.release_4 import assert_resumes_checkpoint
 from tests.support.etcd_servers import EtcdServers, requires_etcd
 
 pytestmark = [pytest.mark.slow, pytest.mark.parametrize("release", ["release-1", "release-2"])]

@@ -6,7 +6,7 @@ Never regenerate it.
 
 import json
 import shutil
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack
 from pathlib import Path
 
 import pytest
@@ -16,7 +16,8 @@ from exactring.audit.verify import verify_bundle
 from exactring.datasets.manifest import read_manifest
 from tests.compat.archives import get_hashes
 from tests.compat.write_release_4 import ARCHIVE_OPTION, EDIT, serve_job, start_machines
-from tests.support.commands import list_events, run_command, run_json_command
+from tests.support.commands import run_command, run_json_command
+from tests.support.compat.release_4 import assert_resumes_checkpoint
 from tests.support.etcd_servers import EtcdServers, requires_etcd
 
 RELEASE = "release-4"
@@ -38,16 +39,6 @@ def assert_exclusions_carry_over(bundle):
     ranges = read_manifest(Path("next")).excluded_ranges
     indices = {index for bounds in ranges for index in range(*bounds)}
     assert indices == in_range | {77, 3, 203, 5, 150, 399}
-
-
-@contextmanager
-def assert_resumes_checkpoint(run_directory):
-    """A recomputation from step 0 would give the same hashes without reading a checkpoint."""
-    directory = Path(run_directory)
-    old_count = len(list_events(directory, "generation_started")) if directory.exists() else 0
-    yield
-    events = list_events(directory, "generation_started")[old_count:]
-    assert {event["source"] for event in events} - {"memory"} == {"disk"}
 
 
 def test_the_bundle_verifies(expected):

@@ -9,10 +9,10 @@ from pathlib import Path
 
 import pytest
 
-from tests.faults.disks import read_event_log
 from tests.faults.planted_bugs import build_command
-from tests.faults.test_wrong_values import prepare_dataset
 from tests.faults.workloads import Workload
+from tests.support.faults.constant_tables import count_failed_checks, finish_after_flip
+from tests.support.faults.wrong_values import prepare_dataset
 from tests.support.waiting import wait_until
 
 pytestmark = pytest.mark.slow
@@ -46,16 +46,6 @@ def flip_table_bit(cluster, table, offset, mask, pid=None):
         for address in addresses:
             with contextlib.suppress(OSError):  # the first flip may have ended the process
                 os.pwrite(memory.fileno(), bytes([table[offset] ^ mask]), address + offset)
-
-
-def count_failed_checks(cluster):
-    events = read_event_log(cluster.get_directory("coordinator-0"))
-    return sum(event["event"] == "check_failed" for event in events)
-
-
-def finish_after_flip(cluster):
-    cluster.wait_for_step(cluster.find_highest_step() + 150)
-    cluster.finish()
 
 
 @pytest.mark.parametrize(

@@ -3,7 +3,7 @@
 import pytest
 
 from tests.faults.planted_bugs import build_command
-from tests.faults.test_constant_tables import count_failed_checks, finish_after_flip
+from tests.support.faults.constant_tables import count_failed_checks, finish_after_flip
 from tests.support.waiting import wait_until
 
 

@@ -9,8 +9,8 @@ import pytest
 from tests.faults import faults
 from tests.faults.cluster import Cluster
 from tests.faults.processes import TIMEOUT_S
-from tests.faults.test_overflow import OVERFLOWING
 from tests.faults.validate import list_published_reads
+from tests.support.faults.overflow import OVERFLOWING
 from tests.support.waiting import wait_until
 
 EDIT_COUNT, FAULTS_PER_EDIT = 2, 2

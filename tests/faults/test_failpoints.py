@@ -6,6 +6,7 @@ import pytest
 
 from tests.faults.disks import read_event_log
 from tests.faults.workloads import Workload
+from tests.support.faults.failpoints import trigger_failpoint
 from tests.support.waiting import wait_until
 
 TARGET_WORKER = "machine-1.0"
@@ -19,11 +20,6 @@ RING_FAILPOINTS = [
     "ring.summary",
     "ring.result",
 ]
-
-
-def trigger_failpoint(scenario, name, action="kill"):
-    scenario.arm_failpoint(name, action)
-    scenario.wait_for_failpoint(name)
 
 
 @pytest.mark.slow

@@ -6,10 +6,9 @@ import pytest
 
 from tests.faults import faults
 from tests.faults.bit_flips import WORKLOAD, inject_flips
-from tests.faults.disks import read_event_log
 from tests.faults.planted_bugs import FAULTY_STEP, build_command
 from tests.faults.workloads import Workload
-from tests.support.waiting import wait_until
+from tests.support.faults.integrity import finish_after_faulty_machine, list_event_machines
 
 pytestmark = pytest.mark.slow
 
@@ -17,26 +16,10 @@ SAMPLED = Workload(numerics_version=2, batch_size=2048)
 RECOMPUTE_ALL = ("--recompute-fraction", 1)
 
 
-def list_event_machines(cluster, name):
-    events = read_event_log(cluster.get_directory("coordinator-0"))
-    return [event.get("machine") for event in events if event["event"] == name]
-
-
 def test_flipped_bits_are_harmless_or_repaired(tmp_path):
     workload = replace(WORKLOAD, steps=800)
     results = inject_flips(tmp_path, 20, seed=1, options=RECOMPUTE_ALL, workload=workload)
     assert [result for result in results if result[1] not in ("harmless", "repaired")] == []
-
-
-def finish_after_faulty_machine(cluster, bug):
-    """Add a machine with the planted bug, which must be blamed twice and then excluded."""
-    cluster.product_command = build_command(bug)
-    cluster.start_hosts("machine-3")
-    wait_until(lambda: list_event_machines(cluster, "machine_excluded"), 60)
-    cluster.wait_for_sustained_progress(worker_count=3)
-    cluster.kill_hosts("machine-3")
-    cluster.finish()
-    assert list_event_machines(cluster, "machine_blamed") == ["machine-3"] * 2
 
 
 def test_faulty_core_is_blamed_by_a_third_machine_and_excluded(start_cluster):

@@ -4,8 +4,8 @@ import signal
 
 import pytest
 
-from tests.faults.test_failpoints import trigger_failpoint
 from tests.faults.workloads import Workload
+from tests.support.faults.failpoints import trigger_failpoint
 
 pytestmark = pytest.mark.slow
 # A high rate changes compute weights in every step, so a stale one changes the ledger.

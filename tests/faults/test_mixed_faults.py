@@ -15,9 +15,9 @@ from tests.faults.bit_flips import flip_resident_bit
 from tests.faults.cluster import Cluster
 from tests.faults.disks import assert_no_worker_errors, inspect_bundle, list_events
 from tests.faults.processes import TIMEOUT_S
-from tests.faults.test_object_store_faults import damage_cache, upload_dataset
 from tests.faults.validate import Reference, find_last_step, split_into_runs, validate_record
 from tests.faults.workloads import Workload
+from tests.support.faults.object_store_faults import damage_cache, upload_dataset
 from tests.support.s3_server import BUCKET, S3Server, requires_s3
 from tests.support.waiting import wait_until
 

@@ -5,12 +5,9 @@ from dataclasses import replace
 import pytest
 
 from tests.faults.workloads import Workload
+from tests.support.faults.overflow import OVERFLOWING
 
 pytestmark = pytest.mark.slow
-
-OVERFLOWING = Workload(
-    steps=1000, optimizer="learning_rate = 1\nweight_decay = 0\nwarmup_steps = 0", exclusions=()
-)
 
 
 def test_unprovable_bound_is_refused_before_step_1(create_train_run):

@@ -1,7 +1,7 @@
 import pytest
 
+from tests.faults.disks import list_events
 from tests.faults.processes import PRODUCT
-from tests.faults.test_membership import list_events
 from tests.faults.workloads import Workload
 from tests.support.waiting import wait_until
 

@@ -6,10 +6,11 @@ import pytest
 
 from tests.faults.disks import list_events
 from tests.faults.planted_bugs import build_command
-from tests.faults.test_integrity import finish_after_faulty_machine
-from tests.faults.test_object_store_faults import BUCKET, S3Server, upload_dataset
-from tests.faults.test_wrong_values import check_job_fails_and_overwrites_nothing
 from tests.faults.workloads import Workload
+from tests.support.faults.integrity import finish_after_faulty_machine
+from tests.support.faults.object_store_faults import upload_dataset
+from tests.support.faults.wrong_values import check_job_fails_and_overwrites_nothing
+from tests.support.s3_server import BUCKET, S3Server
 from tests.support.waiting import wait_until
 
 pytestmark = [

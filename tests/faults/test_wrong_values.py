@@ -1,6 +1,5 @@
 """Machines with altered data, altered memory or wrong code never get a wrong hash published."""
 
-import random
 import shutil
 
 import pytest
@@ -8,21 +7,14 @@ import pytest
 from tests.faults import faults
 from tests.faults.disks import read_event_log
 from tests.faults.planted_bugs import FAULTY_STEP, build_command
-from tests.faults.processes import PRODUCT, run_command
-from tests.faults.promises import Promise
 from tests.faults.workloads import Workload
+from tests.support.faults.wrong_values import (
+    check_job_fails_and_overwrites_nothing,
+    prepare_dataset,
+)
 from tests.support.waiting import wait_until
 
 pytestmark = pytest.mark.slow
-
-
-def prepare_dataset(directory):
-    generator = random.Random(1)
-    rows = (f"{generator.random()},c{index % 40},{index % 7 // 6}\n" for index in range(5000))
-    (directory / "loans.csv").write_text("amount,region,default\n" + "".join(rows))
-    options = ["--label", "default", "--output", directory / "dataset"]
-    run_command(*PRODUCT, "prepare", directory / "loans.csv", *options)
-    return directory / "dataset"
 
 
 def test_machine_with_altered_data_is_left_out(start_cluster, tmp_path):
@@ -55,20 +47,6 @@ def test_bit_flip_in_one_holder_is_never_published(start_cluster, fault):
 
 def test_recomputed_step_that_differs_fails_the_job_and_overwrites_nothing(start_cluster):
     check_job_fails_and_overwrites_nothing(start_cluster(machine_count=2), "step-applied-twice")
-
-
-def check_job_fails_and_overwrites_nothing(cluster, bug):
-    cluster.wait_for_step(FAULTY_STEP)
-    faults.force_recomputation(cluster, build_command(bug))
-    status = cluster.wait_for_status(state="failed")
-    assert status["exit_code"] == 4
-    assert f"step {FAULTY_STEP}" in status["reason"]
-    cluster.kill_hosts(*cluster.hosts)
-    cluster.product_command = PRODUCT
-    cluster.start_hosts(*cluster.hosts)
-    cluster.wait_for_all_machines()
-    cluster.stop()
-    assert {item.promise for item in cluster.list_violations()} == {Promise.PAUSE_OR_REFUSE}
 
 
 def test_finished_model_is_recomputed_when_every_copy_is_corrupt(create_train_run):

@@ -11,7 +11,7 @@ from exactring.cluster.intervals.messages import MachineReport, Reply
 from exactring.cluster.intervals.progress import ProgressStore
 from exactring.cluster.settings import RunOptions
 from exactring.errors import ExactringError, InputError
-from exactring.job.spec import hash_job
+from exactring.job.hashes import hash_job
 from exactring.saved_state.bundle import Bundle
 from exactring.storage.backups.store import BackupStore
 from exactring.storage.directories.run_directory import INTERVALS_FILE

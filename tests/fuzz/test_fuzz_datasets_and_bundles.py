@@ -20,8 +20,9 @@ from exactring.data.encoding import encode_inputs
 from exactring.datasets.dataset import DatasetSource
 from exactring.datasets.source import open_source
 from exactring.errors import InputError, MismatchError, OverflowRefusal
+from exactring.job.hashes import hash_job
 from exactring.job.record_sets import pack_ranges
-from exactring.job.spec import Exclusion, Job, hash_job
+from exactring.job.spec import Exclusion, Job
 from exactring.kernels.threads import ThreadPool
 from exactring.saved_state.checksums import write_checksums
 from exactring.step.local_trainer import LocalTrainer

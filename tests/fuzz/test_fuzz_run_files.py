@@ -10,7 +10,7 @@ import pytest
 from exactring.cluster.store.backend import StoreError
 from exactring.cluster.store.election import RECORD_KEY, ControlStore, Lease
 from exactring.cluster.store.sqlite import SqliteBackend
-from exactring.job.spec import hash_job, hash_job_settings
+from exactring.job.hashes import hash_job, hash_job_settings
 from exactring.storage.checkpoints.chunk_file import ChunkState, read_chunk, read_chunk_index
 from exactring.storage.checkpoints.manifest import hash_chunk_state, hash_manifest
 from exactring.storage.checkpoints.store import CheckpointStore

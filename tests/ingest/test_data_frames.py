@@ -13,7 +13,7 @@ import pytest
 from exactring.audit.rebuild import rebuild_dataset
 from exactring.errors import InputError
 from exactring.ingest.options import Dialect
-from tests.audit.test_rebuild import build_bundle
+from tests.support.audit.rebuild import build_bundle
 from tests.support.exclusions import exclude_values, list_excluded
 from tests.support.tables import assert_batches_equal
 

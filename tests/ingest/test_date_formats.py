@@ -3,8 +3,8 @@
 import pytest
 
 from exactring.ingest.options import Dialect
-from tests.ingest.test_exact_exclusions import format_table, select_rows
 from tests.support.exclusions import exclude_values
+from tests.support.ingest.exact_exclusions import format_table, select_rows
 from tests.support.tables import assert_batches_equal
 
 

@@ -21,21 +21,9 @@ from tests.support.exclusions import (
     list_job_excluded,
     write_bundle_preprocessing,
 )
-from tests.support.tables import format_csv
+from tests.support.ingest.exact_exclusions import LONG_KEYS, format_table, select_rows
 
-LONG_KEYS = [f"{202400000000000000 + index}.0000000000" for index in range(8)]
 COMMA = Dialect(decimal_mark=",")
-
-
-def format_table(cells, separator=",", **columns):
-    count = len(cells)
-    columns |= {"age": range(20, 20 + count), "default": [index % 2 for index in range(count)]}
-    return format_csv({"id": cells, **columns}, separator)
-
-
-def select_rows(preparer, cells, *filters, separator=",", **options):
-    text = format_table(cells, separator)
-    return list_excluded(preparer.prepare_text(text, excluded_filters=filters, **options))
 
 
 def test_unhashed_exclusions_do_not_change_the_records_of_a_job(preparer):

@@ -4,8 +4,8 @@ import pytest
 
 from exactring.errors import InputError
 from exactring.ingest.options import Dialect
-from tests.ingest.test_exact_exclusions import select_rows
 from tests.support.exclusions import exclude_range, exclude_values, list_excluded, list_job_excluded
+from tests.support.ingest.exact_exclusions import select_rows
 
 
 def format_categories(key, separator, last_age):

@@ -6,7 +6,6 @@ import pytest
 
 from exactring.errors import InputError
 from exactring.ingest.options import Dialect
-from tests.ingest.test_exact_exclusions import format_table, select_rows
 from tests.support.exclusions import (
     exclude_range,
     exclude_values,
@@ -14,6 +13,7 @@ from tests.support.exclusions import (
     list_job_excluded,
     write_bundle_preprocessing,
 )
+from tests.support.ingest.exact_exclusions import format_table, select_rows
 
 LONG_KEYS = [20240000000000001 + 1024 * index for index in range(3)]
 

@@ -10,13 +10,13 @@ import pytest
 
 from exactring.errors import InputError
 from exactring.ingest.options import Dialect
-from tests.ingest.test_exact_exclusions import LONG_KEYS, format_table, select_rows
-from tests.ingest.test_training_rows import assert_accepted, build_table
 from tests.support.exclusions import (
     exclude_range,
     exclude_values,
     list_job_excluded,
 )
+from tests.support.ingest.exact_exclusions import LONG_KEYS, format_table, select_rows
+from tests.support.ingest.training_rows import assert_accepted, build_table
 from tests.support.tables import format_csv
 
 RELEASED = Dialect(reader_version=3)

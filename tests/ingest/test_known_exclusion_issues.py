@@ -7,11 +7,11 @@ import pytest
 
 from exactring.errors import InputError
 from exactring.ingest.options import Dialect
-from tests.ingest.test_exact_exclusions import select_rows
-from tests.ingest.test_local_days import DAYS, MIDNIGHTS
-from tests.ingest.test_range_ends import count_excluded
-from tests.ingest.test_respelled_keys import prepare_released_exclusion
 from tests.support.exclusions import exclude_range, exclude_values, write_bundle_preprocessing
+from tests.support.ingest.exact_exclusions import select_rows
+from tests.support.ingest.local_days import DAYS, MIDNIGHTS
+from tests.support.ingest.range_ends import count_excluded
+from tests.support.ingest.respelled_keys import prepare_released_exclusion
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="an exact number has the same text")

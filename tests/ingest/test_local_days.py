@@ -6,7 +6,6 @@ import pytest
 
 from exactring.errors import InputError
 from exactring.ingest.options import Dialect
-from tests.ingest.test_exact_exclusions import select_rows
 from tests.support.exclusions import (
     exclude_range,
     exclude_values,
@@ -14,9 +13,9 @@ from tests.support.exclusions import (
     list_job_excluded,
     write_bundle_preprocessing,
 )
+from tests.support.ingest.exact_exclusions import select_rows
+from tests.support.ingest.local_days import DAYS, MIDNIGHTS
 
-DAYS = ["2020-03-14", "2020-03-15", "2020-03-16", "2020-03-17"]
-MIDNIGHTS = [f"{day}T00:00:00+01:00" for day in DAYS]
 FILTERS = [exclude_values("id", DAYS[1]), exclude_range("id", "2020-03-15", "2020-03-15T12:00")]
 
 

@@ -4,8 +4,8 @@ import pytest
 
 from exactring.errors import InputError
 from exactring.ingest.options import ColumnFilter, Dialect
-from tests.ingest.test_exact_exclusions import select_rows
 from tests.support.exclusions import list_job_excluded, write_bundle_preprocessing
+from tests.support.ingest.exact_exclusions import select_rows
 
 NUMBERS, CODES = ["5", "7", "8"], ["L5", "L7", "L8"]
 DAYS = ["2020-01-01", "2020-01-02", "2020-01-03"]

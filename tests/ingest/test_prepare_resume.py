@@ -1,7 +1,6 @@
 """An interrupted `prepare` continues from its checkpoint, and gives the same files."""
 
 import errno
-import itertools
 import os
 import signal
 import subprocess
@@ -11,12 +10,12 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
-from exactring.compat.readers.checkpoints import Checkpoints
 from exactring.compat.readers.prepare import prepare_dataset
 from exactring.errors import InputError
 from exactring.ingest.options import ColumnFilter, PrepareOptions
 from exactring.object_store import StoreUnavailableError, parse_path
 from exactring.system.locks import DirectoryLock
+from tests.support.ingest.prepare_resume import interrupt_saves
 from tests.support.s3_server import BUCKET, S3Server, requires_s3
 from tests.support.tables import build_loan_columns, format_csv
 
@@ -32,7 +31,7 @@ OPTIONS = {
 @pytest.fixture
 def inputs(tmp_path, use_small_buffers, monkeypatch):
     """A CSV file, and Parquet files with small and large row groups. A late code needs a survey."""
-    monkeypatch.setattr("exactring.compat.readers.checkpoints.MAX_INTERVAL_S", 0)
+    monkeypatch.setattr("exactring.ingest.checkpoints.MAX_INTERVAL_S", 0)
     columns = build_loan_columns(ROW_COUNT) | {
         "loan": [f"L{index}" for index in range(ROW_COUNT)],
         "w": [0.5, 2.25, 1] * (ROW_COUNT // 3),
@@ -45,18 +44,6 @@ def inputs(tmp_path, use_small_buffers, monkeypatch):
     pq.write_table(table[300:550], directory / "3.parquet", row_group_size=100)
     pq.write_table(table[550:], directory / "4.parquet")
     return directory
-
-
-def interrupt_saves(monkeypatch, period, error=KeyboardInterrupt):
-    """Raise error instead of every period-th checkpoint, when the files are ahead of the last."""
-    save_checkpoint, numbers = Checkpoints._save_checkpoint, itertools.count(1)
-
-    def save_or_raise(*arguments):
-        if next(numbers) % period == 0:
-            raise error
-        save_checkpoint(*arguments)
-
-    monkeypatch.setattr(Checkpoints, "_save_checkpoint", save_or_raise)
 
 
 def read_files(directory):
@@ -157,7 +144,7 @@ def test_two_commands_do_not_share_a_staging_directory(tmp_path, inputs):
 
 KILLED_PROGRAM = """
 import os, signal, sys
-from exactring.compat.readers import checkpoints
+from exactring.ingest import checkpoints
 from exactring.ingest.options import PrepareOptions
 from exactring.compat.readers.prepare import prepare_dataset
 checkpoints.MAX_INTERVAL_S = 0

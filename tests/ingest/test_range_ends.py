@@ -1,27 +1,18 @@
 """A range of codes or of large floats selects the records between its ends, on every route."""
 
 import numpy as np
-import pyarrow as pa
 import pytest
 
 from exactring.compat.readers.exclusions.key_columns import find_matching_records
 from exactring.errors import InputError
 from exactring.ingest.options import ColumnFilter
+from tests.support.ingest.range_ends import build_table, count_excluded
 
 LARGE_FLOATS = np.float32(1e8) + 8 * np.arange(60, dtype=np.float32)
 
 
-def build_table(keys):
-    rows = np.arange(len(keys))
-    return pa.table({"k": keys, "x": rows % 17, "default": rows % 2})
-
-
 def build_range(minimum, maximum):
     return ColumnFilter(column="k", minimum=str(minimum), maximum=str(maximum))
-
-
-def count_excluded(preparer, keys, /, **options):
-    return len(keys) - preparer.prepare_inputs(build_table(keys), **options).manifest.included_count
 
 
 @pytest.mark.parametrize("suffixes", [["A"], ["A", ""], ["", "A", "B", "AB"]])

@@ -4,13 +4,13 @@ import pytest
 
 from exactring.errors import InputError
 from exactring.ingest.options import Dialect
-from tests.ingest.test_exact_exclusions import format_table, select_rows
 from tests.support.exclusions import (
     exclude_range,
     exclude_values,
     list_excluded,
     write_bundle_preprocessing,
 )
+from tests.support.ingest.exact_exclusions import format_table, select_rows
 
 RANGE = exclude_range("id", "L10", "L19")
 

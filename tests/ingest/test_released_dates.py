@@ -5,8 +5,8 @@ import pytest
 
 from exactring.errors import InputError
 from exactring.ingest.options import Dialect
-from tests.ingest.test_exact_exclusions import select_rows
 from tests.support.exclusions import exclude_values
+from tests.support.ingest.exact_exclusions import select_rows
 
 DAYS = pd.to_datetime(["2020-02-29", "2020-03-04", "2020-03-15", "2020-04-03"])
 ISO_DAYS = list(DAYS.strftime("%Y-%m-%d"))

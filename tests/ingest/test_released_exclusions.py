@@ -13,7 +13,6 @@ from exactring.datasets.stored_exclusions import (
 from exactring.errors import InputError
 from exactring.ingest.options import Dialect
 from exactring.saved_state.checksums import write_checksums
-from tests.ingest.test_exact_exclusions import format_table, select_rows
 from tests.support.exclusions import (
     exclude_range,
     exclude_values,
@@ -22,6 +21,7 @@ from tests.support.exclusions import (
     write_bundle_preprocessing,
     write_job_file,
 )
+from tests.support.ingest.exact_exclusions import format_table, select_rows
 
 RELEASED_COMMA = Dialect(reader_version=3, decimal_mark=",")
 

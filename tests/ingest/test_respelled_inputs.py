@@ -5,8 +5,8 @@ import pytest
 
 from exactring import api
 from exactring.errors import InputError
-from tests.ingest.test_exact_exclusions import select_rows
 from tests.support.exclusions import exclude_range, exclude_values
+from tests.support.ingest.exact_exclusions import select_rows
 
 
 def format_java_float(key):

@@ -4,8 +4,9 @@ import pytest
 
 from exactring.errors import InputError
 from exactring.ingest.options import Dialect
-from tests.ingest.test_exact_exclusions import select_rows
 from tests.support.exclusions import exclude_range, exclude_values, write_bundle_preprocessing
+from tests.support.ingest.exact_exclusions import select_rows
+from tests.support.ingest.respelled_keys import prepare_released_exclusion
 
 GUID = "123e4567-e89b-12d3-a456-426614174000"
 PAIRS = [
@@ -104,12 +105,6 @@ def test_key_beside_a_released_exclusion_stays(preparer, key, other_key):
     assert select_rows(preparer, cells, preprocessing=(released := preparer.output)) == [0]
     assert select_rows(preparer, cells[1:], preprocessing=preparer.output) == []
     assert select_rows(preparer, cells[1:], preprocessing=released) == [0]
-
-
-def prepare_released_exclusion(preparer, cells):
-    options = {"keys": ["id"], "dialect": Dialect(reader_version=3)}
-    assert select_rows(preparer, cells, exclude_values("id", cells[0]), **options) == [0]
-    return preparer.output
 
 
 @pytest.mark.parametrize(

@@ -7,7 +7,7 @@ from exactring.audit.rebuild import rebuild_dataset
 from exactring.errors import InputError
 from exactring.ingest.options import Dialect
 from exactring.ingest.values import targets
-from tests.audit.test_rebuild import build_bundle, write_rows
+from tests.support.audit.rebuild import build_bundle, write_rows
 
 
 def build_table(*labels):

@@ -2,23 +2,14 @@
 
 import json
 
-import numpy as np
-import pyarrow as pa
 import pytest
 
 from exactring.errors import InputError
 from exactring.ingest.options import Dialect
 from tests.support.exclusions import exclude_values
+from tests.support.ingest.reused_key_drift import SMALL_KEYS, WEEK_2, build_rows
 
-SMALL_KEYS = {f"S{index}": 60 for index in range(25)}
-WEEK_2 = SMALL_KEYS | {"ACME": 2250, "ZENITH": 250, None: 1000}
 FILLED = SMALL_KEYS | {"ACME": 3250, "ZENITH": 250}
-
-
-def build_rows(key_counts):
-    generator = np.random.default_rng(1)
-    keys = generator.permutation(np.repeat(np.array([*key_counts]), [*key_counts.values()]))
-    return pa.table({"servicer": keys, "default": generator.random(len(keys)) < 0.3})
 
 
 def prepare_week(preparer, key_counts, **options):

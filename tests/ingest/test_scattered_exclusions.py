@@ -18,9 +18,10 @@ from exactring.datasets.bitmap_cache import BitmapCache, read_bitmap_part
 from exactring.errors import InputError, MismatchError
 from exactring.ingest.keys.selected_records import SelectedRecords
 from exactring.ingest.options import ColumnFilter
+from exactring.job.hashes import hash_job, hash_job_settings
 from exactring.job.record_sets import pack_ranges
 from exactring.job.revision import find_revision_problem
-from exactring.job.spec import Exclusion, Job, RecordSet, hash_job, hash_job_settings, hash_json
+from exactring.job.spec import Exclusion, Job, RecordSet, hash_json
 from exactring.numerics.sampling.excluded_records import ExcludedRecords
 from exactring.numerics.sampling.ranges import convert_mask_to_ranges
 from exactring.numerics.sampling.schedule import Schedule

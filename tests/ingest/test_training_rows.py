@@ -12,14 +12,10 @@ import pytest
 
 from exactring.errors import InputError
 from exactring.ingest.options import ColumnFilter
-from tests.support.tables import assert_batches_equal, format_csv
+from tests.support.ingest.training_rows import assert_accepted, build_table
+from tests.support.tables import format_csv
 
 WORDS = "RENT", "OWN", "Source Verified", "Average", "Total Loss", "Trailer", "a, b", 'Disks 5"'
-
-
-def build_table(**columns):
-    row_count = len(next(iter(columns.values())))
-    return pa.table(columns | {"default": np.random.default_rng(0).integers(2, size=row_count)})
 
 
 def draw_table(generator):
@@ -66,11 +62,6 @@ def write_parts(table, directory, generator):
             content = format_csv(part.to_pydict(), "\t" if suffix == "tsv" else ",").encode()
             path.write_bytes(gzip.compress(content) if suffix == "csv.gz" else content)
     return directory
-
-
-def assert_accepted(preparer, inputs):
-    assert_batches_equal(preparer.encode_inputs(inputs), preparer.read_records())
-    assert [text for text in preparer.warnings if "has no rows" not in text] == []
 
 
 @pytest.mark.parametrize("seed", range(30))

@@ -8,7 +8,7 @@ import pytest
 from exactring.datasets.manifest import OTHER_CATEGORY
 from exactring.errors import InputError
 from exactring.ingest.options import Dialect
-from tests.ingest.test_exact_exclusions import format_table, select_rows
+from tests.support.ingest.exact_exclusions import format_table, select_rows
 from tests.support.tables import assert_batches_equal
 
 RELEASED = Dialect(reader_version=3)

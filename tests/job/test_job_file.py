@@ -2,10 +2,11 @@ import numpy as np
 import pytest
 
 from exactring.errors import InputError
+from exactring.job.hashes import hash_job
 from exactring.job.job_file import parse_job_file, resolve_job, summarize_synthetic
 from exactring.job.layout import CHUNK_VALUE_COUNT, Layout
 from exactring.job.revision import find_revision_problem
-from exactring.job.spec import Exclusion, hash_job
+from exactring.job.spec import Exclusion
 from tests.support.jobs import build_job
 
 TEXT = """steps = 10

@@ -7,7 +7,8 @@ import pytest
 from exactring import api
 from exactring.compat.readers.job_loading import load_job
 from exactring.errors import InputError
-from exactring.job.spec import WarmStart, decode_job, hash_job
+from exactring.job.hashes import hash_job
+from exactring.job.spec import WarmStart, decode_job
 from tests.support.jobs import build_job
 
 SYNTHETIC = "data.synthetic.record_count = 100"

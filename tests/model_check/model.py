@@ -11,8 +11,8 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from exactring.cluster import protocol
-from exactring.cluster.consensus import acceptance, quorum
-from exactring.cluster.control.commit import vote_transfers, voters
+from exactring.cluster.consensus import acceptance, quorum, vote_transfers
+from exactring.cluster.control.commit import voters
 from exactring.job.spec import Exclusion
 from exactring.storage.commit_record import History, MachineId, VoteTransfer, continues_record
 from tests.support.jobs import build_job

@@ -11,8 +11,9 @@ from exactring.audit.monotonic_proof import prove_constraints
 from exactring.audit.selection_proof import prove_selection
 from exactring.errors import InputError, MismatchError
 from exactring.job.arrays import MAX_SAMPLE_WEIGHT, MISSING_LEVEL, UNIT_SAMPLE_WEIGHT, Batch
+from exactring.job.hashes import hash_job
 from exactring.job.layout import Layout
-from exactring.job.spec import OptimizerSpec, hash_job
+from exactring.job.spec import OptimizerSpec
 from exactring.numerics.model.checks.bounds import prove_bounds
 from exactring.numerics.model.inference import Predictor
 from exactring.numerics.optimizer.initialization import initialize_master
@@ -20,9 +21,9 @@ from exactring.numerics.optimizer.quantization import get_master_limit
 from exactring.tuning.column_ranking import rank_columns
 from exactring.tuning.settings import choose_settings
 from exactring.tuning.trials import CrossValidation
-from tests.numerics.test_monotonic import list_masters
 from tests.support.jobs import build_job
 from tests.support.network import draw_batch
+from tests.support.numerics.monotonic import list_masters
 from tests.support.training_runs import build_trainer
 
 NAMES = [*(f"numeric_{index}" for index in range(8)), "category_0", "category_1"]

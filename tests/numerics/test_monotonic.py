@@ -10,14 +10,16 @@ from msgspec import json
 from exactring.audit.monotonic_proof import prove_constraints
 from exactring.errors import InputError, MismatchError
 from exactring.job.arrays import Batch
+from exactring.job.hashes import hash_job
 from exactring.job.layout import Layout
-from exactring.job.spec import OptimizerSpec, hash_job
+from exactring.job.spec import OptimizerSpec
 from exactring.numerics.model.checks.bounds import prove_bounds
 from exactring.numerics.model.inference import Predictor
 from exactring.numerics.optimizer.initialization import initialize_master
 from exactring.numerics.optimizer.quantization import get_compute_shift, get_master_limit
 from tests.support.jobs import build_job
 from tests.support.network import draw_batch
+from tests.support.numerics.monotonic import list_masters
 from tests.support.training_runs import build_trainer
 
 LEVELS = np.arange(-127, 128)
@@ -46,11 +48,6 @@ def sweep_column(predictor, rows, column):
     swept = Batch._make(np.repeat(array, len(LEVELS), axis=0) for array in rows)
     swept.levels[:, column] = np.tile(LEVELS, len(rows.levels))
     return predictor.compute_logits(swept, None).reshape(-1, len(LEVELS))
-
-
-def list_masters(trainer):
-    counts = trainer.layout.chunk_value_counts
-    return [trainer.held_state.export_chunk(i).view("<i4")[:n] for i, n in enumerate(counts)]
 
 
 @pytest.mark.parametrize("seed", range(16))

@@ -12,8 +12,12 @@ from exactring.datasets.remote_dataset import RemoteDataset
 from exactring.ingest.options import ColumnFilter
 from exactring.object_store import StoreUnavailableError, operations, parse_path
 from exactring.saved_state.outputs import write_output_file
-from tests.audit.test_rebuild import build_bundle, build_rows
-from tests.object_store.test_object_store_writers import read_objects, write_bundle, write_dataset
+from tests.support.audit.rebuild import build_bundle, build_rows
+from tests.support.object_store.object_store_writers import (
+    read_objects,
+    write_bundle,
+    write_dataset,
+)
 from tests.support.s3_server import BUCKET, S3Server, requires_s3
 from tests.support.tables import assert_batches_equal
 

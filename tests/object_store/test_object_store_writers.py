@@ -7,9 +7,13 @@ from threading import Event
 import pytest
 
 from exactring.errors import ExactringError, InputError
-from exactring.ingest.dataset_output import STAGED_DATASET_NAME, stage_dataset
 from exactring.object_store import operations, parse_path
-from exactring.saved_state.outputs import write_bundle_directory, write_output_file
+from exactring.saved_state.outputs import write_output_file
+from tests.support.object_store.object_store_writers import (
+    read_objects,
+    write_bundle,
+    write_dataset,
+)
 from tests.support.s3_server import BUCKET, S3Server, requires_s3
 
 pytestmark = requires_s3
@@ -34,32 +38,6 @@ def server(running_server, monkeypatch, tmp_path):
     monkeypatch.setattr("tempfile.gettempdir", create_host_directory)
     monkeypatch.setattr(operations, "_PART_BYTES", PART_BYTES)
     return running_server.configure_clients(monkeypatch)
-
-
-def write_files(directory, names, content):
-    for name in names:
-        (directory / name).parent.mkdir(parents=True, exist_ok=True)
-        (directory / name).write_bytes(content)
-    return dict.fromkeys(names, content)
-
-
-def write_dataset(output, number, byte_count=1):
-    with stage_dataset(output) as root:
-        directory, content = root / STAGED_DATASET_NAME, bytes([number])
-        names = "index.bin", f"vocabulary-{number}.txt", "manifest.json"
-        files = write_files(directory, names, content)
-        return files | write_files(directory, ["records.bin"], content * byte_count)
-
-
-def write_bundle(output, number):
-    with write_bundle_directory(output) as directory:
-        names = "bundle.json", f"checkpoints/step-{number}/all.chunks", "job.json", "SHA256SUMS"
-        return write_files(directory, names, bytes([number]))
-
-
-def read_objects(output):
-    paths = (path for path in output.rglob("*") if path.is_file())
-    return {path.relative_to(output).as_posix(): path.read_bytes() for path in paths}
 
 
 def run_interleaved(server, is_delayed, write_first, write_second):

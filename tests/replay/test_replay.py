@@ -13,16 +13,7 @@ from exactring.ingest.options import PrepareOptions
 from exactring.saved_state.bundle import Bundle
 from tests.support.bundles import edit_summary, forge_checkpoint, forge_ledger, train_and_export
 from tests.support.commands import run_command, run_json_command
-
-
-def write_warm_job(loan_run, directory, dataset, hidden_sizes="[300, 24, 24]"):
-    path = directory / "warm.toml"
-    path.write_text(
-        f'steps = 3\nglobal_batch_size = 32\n[data]\npath = "{dataset}"\n'
-        f"[model]\nhidden_sizes = {hidden_sizes}\nresidual = true\nembedding_size = 5\n"
-        f'warm_start = "{loan_run.bundle}"\n'
-    )
-    return path
+from tests.support.replay.replay import write_warm_job
 
 
 def test_a_replay_is_complete_only_after_its_last_step(bundle, tmp_path):

@@ -18,8 +18,7 @@ from exactring.cluster.status import Status
 from exactring.errors import InputError, MismatchError
 from exactring.saved_state.bundle import Bundle
 from exactring.storage.commit_record import MachineId
-from tests.audit.test_signatures import create_key_pair
-from tests.replay.test_replay import write_warm_job
+from tests.support.audit.signatures import create_key_pair
 from tests.support.bundles import (
     edit_summary,
     forge_checkpoint,
@@ -29,6 +28,7 @@ from tests.support.bundles import (
 )
 from tests.support.commands import start_command, wait_for_status
 from tests.support.ports import find_free_ports
+from tests.support.replay.replay import write_warm_job
 from tests.support.waiting import wait_until
 
 

@@ -7,7 +7,7 @@ from exactring import api
 from exactring.errors import InputError
 from exactring.ingest.options import ColumnFilter
 from exactring.saved_state.checksums import write_checksums
-from tests.audit.test_rebuild import build_bundle, build_rows, edit_lineage, write_rows
+from tests.support.audit.rebuild import build_bundle, build_rows, edit_lineage, write_rows
 
 
 def build_homes(number, *homes):

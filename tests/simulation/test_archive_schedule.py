@@ -6,9 +6,9 @@ import pytest
 
 from exactring.cluster import settings
 from exactring.job.layout import STATE_BYTES_PER_VALUE, Layout
-from tests.simulation.test_correlated_faults import create_world, run_until_step
-from tests.simulation.test_large_clusters import restart_coordinator
 from tests.support.jobs import build_job
+from tests.support.simulation.correlated_faults import create_world, run_until_step
+from tests.support.simulation.large_clusters import restart_coordinator
 
 
 @pytest.mark.parametrize(("step_count", "interval"), [(40_000, 2500), (40_001, 2501), (2500, 1000)])

@@ -10,46 +10,21 @@ from exactring.cluster.control import events
 from exactring.cluster.control.commit import saves
 from exactring.cluster.control.copies import spare_saves
 from exactring.job.layout import STATE_BYTES_PER_VALUE, Layout
-from tests.simulation.scaling import create_large_world, kill_machines, run_until_event
-from tests.simulation.test_large_clusters import get_leader, list_voters, restart_coordinator
+from tests.simulation.scaling import kill_machines, run_until_event
 from tests.simulation.world import run_for
+from tests.support.simulation.correlated_faults import (
+    count_fewest_copies,
+    create_world,
+    delete_chunk,
+    destroy_machines,
+    get_start_step,
+    list_holders,
+    run_until_step,
+    stall_disks,
+)
+from tests.support.simulation.large_clusters import get_leader, list_voters, restart_coordinator
 
 STEPS_PER_S = 12.5
-
-
-def create_world(machine_count, step_count=400, **scenario_fields):
-    fields = {"timeout_s": 1.0, "replicas": 3, "archive_interval": 150} | scenario_fields
-    return create_large_world(machine_count, step_count=step_count, **fields)
-
-
-def run_until_step(world, step):
-    world.clock.run_until(
-        world.clock.now_s + 300, lambda: world.published and world.published.record.step >= step
-    )
-    assert world.published.record.step >= step, world.trace[-10:]
-
-
-def destroy_machines(world, names):
-    kill_machines(world, names)
-    for name in names:
-        del world.workers[name], world.disks[name]
-
-
-def list_holders(world, chunk=0):
-    return [name for name, (w,) in world.workers.items() if chunk in w.list_held_chunks()]
-
-
-def delete_chunk(world, chunk=0):
-    for disk in world.disks.values():
-        disk.chunks = {step: chunks - {chunk} for step, chunks in disk.chunks.items()}
-
-
-def get_start_step(world):
-    return max((w.step_generation, w.plan.step) for (w,) in world.workers.values() if w.plan)[1]
-
-
-def count_fewest_copies(world, step):
-    return min(len(world.list_copies(step, chunk)) for chunk in range(world.chunk_count))
 
 
 @pytest.mark.parametrize("is_leader_lost", [False, True])
@@ -64,10 +39,6 @@ def test_loss_of_one_of_three_zones_recomputes_no_saved_step(machine_count, is_l
     run_until_event(world, "generation_started")
     run_for(world, 2)
     assert world.published.record.step > get_start_step(world) >= saved_step
-
-
-def stall_disks(world, names, duration_s):
-    world.stalls |= dict.fromkeys(names, (world.clock.now_s, world.clock.now_s + duration_s))
 
 
 def list_zone_machines(world, zone):

@@ -6,15 +6,15 @@ from msgspec.structs import replace
 from exactring.cluster.protocol import DeletedRun, MachineRuns
 from tests.simulation.disk import Disk
 from tests.simulation.scaling import kill_machines
-from tests.simulation.test_correlated_faults import run_until_step
-from tests.simulation.test_head_evidence import (
+from tests.support.simulation.correlated_faults import run_until_step
+from tests.support.simulation.head_evidence import (
     STEP_COUNT,
     copy_store,
     create_small_world,
     restore_store,
     start_machines,
 )
-from tests.simulation.test_large_clusters import restart_coordinator
+from tests.support.simulation.large_clusters import restart_coordinator
 
 
 def delete_run(world, names, evidence="record"):

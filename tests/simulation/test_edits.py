@@ -2,7 +2,7 @@
 
 import pytest
 
-from exactring.job.spec import hash_job
+from exactring.job.hashes import hash_job
 from exactring.storage.commit_record import hash_content
 from tests.simulation.faults import run_history
 from tests.simulation.world import Scenario

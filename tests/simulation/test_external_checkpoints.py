@@ -12,15 +12,15 @@ from exactring.storage.checkpoints.manifest import hash_manifest
 from exactring.storage.commit_record import CheckpointId
 from tests.simulation.disk import Disk
 from tests.simulation.scaling import count_events, kill_machines, run_until_event
-from tests.simulation.test_correlated_faults import (
+from tests.simulation.world import run_for
+from tests.support.simulation.correlated_faults import (
     count_fewest_copies,
     create_world,
     delete_chunk,
     get_start_step,
     run_until_step,
 )
-from tests.simulation.test_large_clusters import get_leader, restart_coordinator
-from tests.simulation.world import run_for
+from tests.support.simulation.large_clusters import get_leader, restart_coordinator
 
 
 def list_backup(world, step, chain_hash=None):

@@ -10,8 +10,8 @@ from tests.simulation.scaling import (
     kill_machines,
     run_until_event,
 )
-from tests.simulation.test_gray_failures import get_status
 from tests.simulation.world import run_for
+from tests.support.simulation.gray_failures import get_status
 
 MACHINE_COUNT = 100
 

@@ -5,32 +5,20 @@ import pytest
 from exactring.cluster.control import events
 from exactring.cluster.control.health.findings import Finding
 from tests.simulation.scaling import count_events
-from tests.simulation.test_correlated_faults import (
+from tests.simulation.world import run_for
+from tests.support.simulation.correlated_faults import (
     count_fewest_copies,
     create_world,
     destroy_machines,
     run_until_step,
 )
-from tests.simulation.test_large_clusters import (
+from tests.support.simulation.handover import NOTICE_S, assert_two_copies, terminate_machines
+from tests.support.simulation.large_clusters import (
     get_leader,
     list_voters,
     read_saved_step,
     restart_coordinator,
 )
-from tests.simulation.world import run_for
-
-NOTICE_S = 6  # failure timeouts, as 30 s are by default
-
-
-def terminate_machines(world, names, notice_s=NOTICE_S):
-    """Return how long their workers took to exit."""
-    workers = [worker for name in names for worker in world.workers[name]]
-    started_at_s = world.clock.now_s
-    for worker in workers:
-        worker.terminate(notice_s)
-    world.clock.run_until(started_at_s + notice_s, lambda: not any(w.is_alive for w in workers))
-    destroy_machines(world, names)
-    return world.clock.now_s - started_at_s
 
 
 def count_disk_restores(world):
@@ -129,12 +117,6 @@ def test_shutdown_of_all_machines_hands_nothing_over():
     run_until_step(world, 10)
     assert terminate_machines(world, list(world.workers)) < 1
     assert count_events(world, "handover_started") == 0
-
-
-def assert_two_copies(world):
-    record = world.published.record
-    for step in (record.step, *(item.step for item in record.archives)):
-        assert count_fewest_copies(world, step) >= 2, step
 
 
 def test_leader_that_gets_sigterm_with_the_machines_finishes_their_handover():

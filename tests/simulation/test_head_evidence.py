@@ -5,42 +5,31 @@ import dataclasses
 import pytest
 from msgspec.structs import replace
 
-from exactring.cluster.control.commit.vote_transfers import build_next_transfer
+from exactring.cluster.consensus.vote_transfers import build_next_transfer
 from exactring.job.spec import Exclusion
 from exactring.storage.commit_record import MachineId, VoteTransfer
 from tests.simulation.disk import Disk
 from tests.simulation.scaling import kill_machines
-from tests.simulation.test_correlated_faults import create_world, destroy_machines, run_until_step
-from tests.simulation.test_large_clusters import (
+from tests.simulation.world import run_for
+from tests.support.simulation.correlated_faults import (
+    create_world,
+    destroy_machines,
+    run_until_step,
+)
+from tests.support.simulation.head_evidence import (
+    STEP_COUNT,
+    copy_store,
+    create_small_world,
+    restore_store,
+    start_machines,
+)
+from tests.support.simulation.large_clusters import (
     get_leader,
     list_voters,
     read_saved_step,
     restart_coordinator,
     retire_machines,
 )
-from tests.simulation.world import run_for
-
-STEP_COUNT = 200
-
-
-def start_machines(world, names):
-    for name in names:
-        world.start_workers(name)
-
-
-def create_small_world(machine_count):
-    worlds = (create_world(machine_count, STEP_COUNT, seed=seed) for seed in range(100))
-    return next(world for world in worlds if len(world.disks) == machine_count)
-
-
-def copy_store(world):
-    return vars(world.store).copy(), dict(world.mirrors)
-
-
-def restore_store(world, copy):
-    vars(world.store).update(copy[0])
-    world.mirrors = copy[1]
-    restart_coordinator(world)
 
 
 def retire_voters(world, names):

@@ -20,6 +20,13 @@ from tests.simulation.scaling import (
     run_until_event,
 )
 from tests.simulation.world import ARCHIVE_INTERVAL, STEP_COUNT, run_for
+from tests.support.simulation.large_clusters import (
+    get_leader,
+    list_voters,
+    read_saved_step,
+    restart_coordinator,
+    retire_machines,
+)
 
 # For each machine, in any phase: at about twice the measured values.
 MAX_LINES = 1500
@@ -30,39 +37,11 @@ MAX_BYTES = {"start": 4000, "save": 2000, "one_lost": 8000, "new_leader": 18000,
 measure_cached_phases = functools.cache(measure_phases)
 
 
-def get_leader(world):
-    return next(item.leader for item in world.coordinators.values() if item.leader)
-
-
-def list_voters(world):
-    return [member.name for member in world.published.record.members]
-
-
-def restart_coordinator(world, is_store_lost=False):
-    world.coordinators["coordinator-0"].kill()
-    if is_store_lost:
-        world.store.record, world.store.epoch, world.mirrors = None, 0, {}
-    world.start_coordinator("coordinator-0")
-
-
 def create_stopped_world(machine_count):
     world = create_large_world(machine_count, until_step=20, timeout_s=2.0)
     run_for(world, 8)
     assert world.stopped_status.saved_step == 20
     return world
-
-
-def retire_machines(world, names, accepts_unknown_saves=False):
-    world.coordinators["coordinator-0"].handle(
-        events.RetireRequested(tuple(names), accepts_unknown_saves)
-    )
-
-
-def read_saved_step(world):
-    statuses = []
-    world.coordinators["coordinator-0"].read_status(statuses.append)
-    run_for(world, 1)
-    return statuses[0].saved_step
 
 
 @pytest.mark.parametrize("machine_count", [200, pytest.param(800, marks=pytest.mark.slow)])

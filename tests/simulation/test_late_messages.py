@@ -6,15 +6,15 @@ import pytest
 
 from exactring.cluster.consensus.quorum import count_read_quorum
 from tests.simulation.scaling import count_events, kill_machines
-from tests.simulation.test_correlated_faults import (
+from tests.simulation.world import run_for
+from tests.support.simulation.correlated_faults import (
     create_world,
     destroy_machines,
     list_holders,
     run_until_step,
     stall_disks,
 )
-from tests.simulation.test_large_clusters import get_leader, list_voters
-from tests.simulation.world import run_for
+from tests.support.simulation.large_clusters import get_leader, list_voters
 
 
 @pytest.fixture

@@ -22,8 +22,8 @@ from exactring.storage.commit_record import hash_content
 from exactring.storage.ledger import entry
 from tests.simulation.disk import Disk
 from tests.simulation.scaling import count_events, kill_machines
-from tests.simulation.test_correlated_faults import create_world, run_until_step
-from tests.simulation.test_large_clusters import get_leader, restart_coordinator
+from tests.support.simulation.correlated_faults import create_world, run_until_step
+from tests.support.simulation.large_clusters import get_leader, restart_coordinator
 
 
 @pytest.fixture

@@ -7,10 +7,14 @@ from msgspec.structs import replace
 
 from exactring.job.spec import Exclusion
 from tests.simulation.scaling import kill_machines
-from tests.simulation.test_correlated_faults import create_world, destroy_machines, run_until_step
-from tests.simulation.test_head_evidence import STEP_COUNT
-from tests.simulation.test_large_clusters import restart_coordinator
 from tests.simulation.world import run_for
+from tests.support.simulation.correlated_faults import (
+    create_world,
+    destroy_machines,
+    run_until_step,
+)
+from tests.support.simulation.head_evidence import STEP_COUNT
+from tests.support.simulation.large_clusters import restart_coordinator
 
 
 @pytest.mark.parametrize("is_edited", [False, True])

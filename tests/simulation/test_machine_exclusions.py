@@ -3,22 +3,10 @@
 import pytest
 
 from exactring.cluster.control.health.findings import Finding
-from tests.simulation.scaling import create_large_world, kill_machines, run_until_event
-from tests.simulation.test_gray_failures import get_status
+from tests.simulation.scaling import kill_machines, run_until_event
 from tests.simulation.world import run_for
-
-COORDINATOR = "coordinator-0"
-
-
-def create_world(machine_count, seed, zones=""):
-    """Return a training world with exactly machine_count machines, and the first one's name."""
-    world = create_large_world(machine_count, seed, timeout_s=1.0, step_count=1200, zones=zones)
-    for name in sorted(world.workers)[machine_count:]:
-        kill_machines(world, [name])
-        del world.workers[name], world.disks[name]
-    run_until_event(world, "training_resumed")
-    run_until_event(world, "saved")
-    return world, min(world.workers)
+from tests.support.simulation.gray_failures import get_status
+from tests.support.simulation.machine_exclusions import COORDINATOR, create_world
 
 
 def blame_machine(world, name):

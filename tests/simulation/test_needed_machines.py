@@ -4,16 +4,16 @@ import pytest
 from msgspec.structs import replace
 
 from tests.simulation.scaling import count_events
-from tests.simulation.test_correlated_faults import (
+from tests.simulation.world import run_for
+from tests.support.simulation.correlated_faults import (
     create_world,
     destroy_machines,
     get_start_step,
     list_holders,
     run_until_step,
 )
-from tests.simulation.test_gray_failures import WAITING, report_usage
-from tests.simulation.test_large_clusters import get_leader, list_voters
-from tests.simulation.world import run_for
+from tests.support.simulation.gray_failures import WAITING, report_usage
+from tests.support.simulation.large_clusters import get_leader, list_voters
 
 
 def pause_until_quarantined(world, names):

@@ -7,16 +7,16 @@ from exactring.cluster.control import events
 from exactring.cluster.control.copies import pinned_saves
 from tests.simulation.faults import run_history
 from tests.simulation.scaling import kill_machines, run_until_event
-from tests.simulation.test_correlated_faults import (
+from tests.simulation.worker import Worker
+from tests.simulation.world import Scenario, run_for
+from tests.support.simulation.correlated_faults import (
     count_fewest_copies,
     create_world,
     delete_chunk,
     destroy_machines,
     run_until_step,
 )
-from tests.simulation.test_large_clusters import get_leader, restart_coordinator
-from tests.simulation.worker import Worker
-from tests.simulation.world import Scenario, run_for
+from tests.support.simulation.large_clusters import get_leader, restart_coordinator
 
 
 def get_coordinator(world):

@@ -5,16 +5,20 @@ import pytest
 from exactring.cluster import protocol
 from exactring.cluster.control import events
 from tests.simulation.scaling import count_events, kill_machines
-from tests.simulation.test_correlated_faults import create_world, destroy_machines, run_until_step
-from tests.simulation.test_handover import NOTICE_S, assert_two_copies, terminate_machines
-from tests.simulation.test_large_clusters import (
+from tests.simulation.worker import Connection
+from tests.simulation.world import run_for
+from tests.support.simulation.correlated_faults import (
+    create_world,
+    destroy_machines,
+    run_until_step,
+)
+from tests.support.simulation.handover import NOTICE_S, assert_two_copies, terminate_machines
+from tests.support.simulation.large_clusters import (
     get_leader,
     list_voters,
     read_saved_step,
     restart_coordinator,
 )
-from tests.simulation.worker import Connection
-from tests.simulation.world import run_for
 
 
 def create_stopped_world(machine_count, **scenario):

@@ -3,10 +3,10 @@
 import pytest
 
 from tests.simulation.scaling import count_events, kill_machines
-from tests.simulation.test_correlated_faults import create_world, run_until_step
-from tests.simulation.test_large_clusters import restart_coordinator
 from tests.simulation.worker import Worker
 from tests.simulation.world import run_for
+from tests.support.simulation.correlated_faults import create_world, run_until_step
+from tests.support.simulation.large_clusters import restart_coordinator
 
 
 def check_probation(monkeypatch, world, crashed_count=0, restarts_coordinator=True):

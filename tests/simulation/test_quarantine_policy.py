@@ -21,9 +21,9 @@ from tests.simulation.scaling import (
     kill_machines,
     run_until_event,
 )
-from tests.simulation.test_gray_failures import get_status, list_quarantined
 from tests.simulation.world import run_for
 from tests.support.jobs import build_job
+from tests.support.simulation.gray_failures import get_status, list_quarantined
 
 FAULTY_MACHINE = MachineId("faulty", "disk")
 

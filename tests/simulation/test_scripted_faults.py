@@ -11,7 +11,8 @@ from exactring.cluster.control import roster
 from exactring.cluster.control.health.failure_policy import MAX_ERRORS_WITHOUT_PROGRESS
 from exactring.cluster.control.membership import recovery_timers
 from exactring.cluster.worker.leader.connection import CONNECT_TIMEOUT_FACTOR
-from exactring.job.spec import Exclusion, hash_job
+from exactring.job.hashes import hash_job
+from exactring.job.spec import Exclusion
 from exactring.storage.commit_record import MachineId
 from tests.simulation.world import STEP_COUNT, Scenario, World, run_for
 

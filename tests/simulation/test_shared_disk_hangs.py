@@ -6,9 +6,9 @@ import pytest
 
 from exactring.cluster.control.health.findings import Finding
 from tests.simulation.scaling import run_until_event
-from tests.simulation.test_gray_failures import get_status, list_quarantined
-from tests.simulation.test_machine_exclusions import COORDINATOR, create_world
 from tests.simulation.world import run_for
+from tests.support.simulation.gray_failures import get_status, list_quarantined
+from tests.support.simulation.machine_exclusions import COORDINATOR, create_world
 
 
 def stall_disks(world, names, duration_s, seed=0):

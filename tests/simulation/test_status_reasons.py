@@ -3,9 +3,9 @@
 from exactring.cluster.protocol import Heartbeat
 from tests.simulation.disk import Disk
 from tests.simulation.scaling import count_events, kill_machines, run_until_event
-from tests.simulation.test_gray_failures import create_training_world, get_status
 from tests.simulation.worker import Worker
 from tests.simulation.world import run_for
+from tests.support.simulation.gray_failures import create_training_world, get_status
 
 
 def test_save_that_waits_for_slow_disks_is_named_until_it_is_published():

@@ -10,7 +10,7 @@ from exactring.cluster.control import events
 from exactring.job.layout import STATE_BYTES_PER_VALUE, Layout
 from exactring.storage.directories.file_systems import compute_file_system_id
 from tests.simulation.scaling import kill_machines, run_until_event
-from tests.simulation.test_correlated_faults import (
+from tests.support.simulation.correlated_faults import (
     count_fewest_copies,
     create_world,
     destroy_machines,
@@ -18,7 +18,7 @@ from tests.simulation.test_correlated_faults import (
     list_holders,
     run_until_step,
 )
-from tests.simulation.test_large_clusters import restart_coordinator
+from tests.support.simulation.large_clusters import restart_coordinator
 
 MAX_EXPOSURE_S = 12.0  # 12 failure timeouts are a minute by default
 

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from exactring.cluster import protocol
 from exactring.cluster.control.health.heartbeats import HEARTBEAT_INTERVAL
 from exactring.cluster.worker.leader.reporter import Reporter
-from exactring.job.spec import hash_job
+from exactring.job.hashes import hash_job
 from exactring.storage.commit_record import Failure, MachineId
 from tests.simulation.clock import Pipe, Process
 

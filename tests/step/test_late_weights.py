@@ -7,7 +7,7 @@ import pytest
 from exactring.step.dense import waves
 from exactring.step.dense.flow import DenseFlow
 from exactring.transport.frames import Kind
-from tests.step.test_exchange import check_training
+from tests.support.step.exchange import check_training
 
 DELAY_S = 0.03
 

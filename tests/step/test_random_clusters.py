@@ -7,11 +7,10 @@ import pytest
 
 from exactring.datasets.source import open_source
 from exactring.kernels.threads import ThreadPool
-from exactring.numerics.slice_trainer import SliceTrainer
 from exactring.step.local_trainer import LocalTrainer
 from exactring.step.rows import routes as sparse_routes
 from tests.support.jobs import build_job
-from tests.support.rings import RingCluster, build_members
+from tests.support.step.random_clusters import draw_cluster
 
 
 def draw_job(generator):
@@ -23,30 +22,6 @@ def draw_job(generator):
         global_batch_size=generator.choice([1, 5, 100, 700, 2500]),
         residual=generator.random() < 0.5,
     )
-
-
-def draw_cluster(generator, job):
-    machines = [
-        "".join(generator.choices("cch", k=generator.randint(1, 3)))
-        for _ in range(generator.randint(2, 4))
-    ]
-    machines[0] += "c"
-    members = [
-        member._replace(thread_count=generator.choice([1, 2, 5, 9]))
-        for member in build_members(machines)
-    ]
-    replica_count = generator.choice([2, min(3, len(machines)), "all"])
-    cluster = RingCluster(
-        job,
-        members,
-        replica_count=replica_count,
-        collective=generator.choice(["ring", "ring", "direct", "flat-ring"]),
-        factor_group_size=generator.choice([None, 0, 1, 2, 4]),
-    )
-    for worker in cluster.workers:
-        options = generator.choice([None, 97, 300]), generator.choice([None, True, False])
-        worker.trainer = SliceTrainer(job, worker.layout, worker.weights, worker.pool, *options)
-    return cluster
 
 
 @pytest.mark.parametrize(

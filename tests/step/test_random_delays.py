@@ -16,8 +16,8 @@ from exactring.step.dense import waves
 from exactring.step.in_flight import InFlightStep
 from exactring.step.local_trainer import LocalTrainer
 from exactring.step.rows import routes as sparse_routes
-from tests.step.test_random_clusters import draw_cluster
 from tests.support.jobs import build_job
+from tests.support.step.random_clusters import draw_cluster
 
 STEP_COUNT = 6
 DELAY_SHARE, MAX_DELAY_S = 0.1, 0.02

@@ -25,6 +25,7 @@ from exactring.transport.errors import (
 from exactring.transport.frames import FrameKey, Header, Kind, encode_header
 from tests.support.jobs import build_job
 from tests.support.rings import RingCluster, build_members, start_cluster
+from tests.support.step.ring_faults import intercept_frames
 from tests.support.waiting import wait_until
 
 JOB = build_job(hidden_sizes=(300, 40), categorical_cardinalities=(50, 30_000))
@@ -54,15 +55,6 @@ def train_alone(step_count):
 @pytest.fixture(scope="module")
 def expected_digest():
     return train_alone(step_count=1)
-
-
-def intercept_frames(worker, intercept):
-    """Call intercept(send, header, payload) in place of each send of worker."""
-    ring_links = worker.ring._links
-    send = ring_links.send
-    ring_links.send = lambda header, payload, priority: intercept(
-        lambda header, payload: send(header, payload, priority), header, payload
-    )
 
 
 def run_failing_step(cluster):

@@ -17,9 +17,9 @@ from exactring.step.rows.requests import renumber_categories
 from exactring.step.rows.routes import RowDelivery, compute_sparse_routes
 from exactring.transport.errors import ChecksumError
 from exactring.transport.frames import Kind
-from tests.step.test_ring_faults import intercept_frames
 from tests.support.jobs import build_job
 from tests.support.rings import RingCluster, build_members, build_plan, start_cluster
+from tests.support.step.ring_faults import intercept_frames
 
 # A high rate changes the compute weights in every step, so a stale row changes the hash.
 JOB = build_job(

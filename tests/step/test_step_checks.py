@@ -11,9 +11,9 @@ from exactring.step.row_checks import assign_checkers
 from exactring.step.rows import routes
 from exactring.transport.errors import ChecksumError
 from exactring.transport.frames import Kind
-from tests.step.test_ring_faults import intercept_frames
 from tests.support.jobs import build_job
 from tests.support.rings import build_members, start_cluster
+from tests.support.step.ring_faults import intercept_frames
 
 JOB = build_job(numerics_version=2, hidden_sizes=(300, 40), global_batch_size=600)
 MACHINES = ["cc", "c", "c", "h"]

@@ -7,9 +7,9 @@ from exactring.step import summary
 from exactring.step.summary import find_tree_neighbours
 from exactring.transport.errors import ChecksumError
 from exactring.transport.frames import Kind
-from tests.step.test_ring_faults import intercept_frames
 from tests.support.jobs import build_job
 from tests.support.rings import start_cluster
+from tests.support.step.ring_faults import intercept_frames
 from tests.support.waiting import wait_until
 
 

@@ -12,7 +12,8 @@ from exactring.audit.run_settings import load_run_settings
 from exactring.cluster.launch.launcher import run_local_cluster
 from exactring.cluster.launch.local_cluster import LocalClusterSettings
 from exactring.cluster.settings import RunOptions
-from exactring.job.spec import Job, hash_job
+from exactring.job.hashes import hash_job
+from exactring.job.spec import Job
 from exactring.saved_state.bundle import Bundle
 from exactring.saved_state.checksums import write_checksums
 from exactring.storage.checkpoints.chunk_file import ChunkState

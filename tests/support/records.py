@@ -1,6 +1,6 @@
 """Commit records and histories for tests that do not train."""
 
-from exactring.job.spec import hash_job, hash_job_settings
+from exactring.job.hashes import hash_job, hash_job_settings
 from exactring.storage.checkpoints.manifest import hash_manifest
 from exactring.storage.commit_record import CheckpointId, CommitRecord, History
 

@@ -12,7 +12,8 @@ from exactring.cluster.run_reader import BackupReader
 from exactring.cluster.settings import Origin, RunOptions, RunSettings
 from exactring.datasets.manifest import Manifest, read_manifest
 from exactring.errors import ExactringError, InputError
-from exactring.job.spec import hash_job, hash_job_settings, hash_json
+from exactring.job.hashes import hash_job, hash_job_settings
+from exactring.job.spec import hash_json
 from exactring.object_store import StoreUnavailableError
 from exactring.saved_state.bundle import is_bundle
 from exactring.saved_state.job_paths import read_job_paths

@@ -16,8 +16,9 @@ from exactring.datasets.bundle_files import CHECKSUMS_NAME, SIGNATURE_SUFFIX, SI
 from exactring.datasets.regular_files import open_regular_file
 from exactring.datasets.stored_lineage import LINEAGE_NAME
 from exactring.errors import IncompleteCopyError, InputError
+from exactring.job.hashes import hash_job
 from exactring.job.layout import Layout
-from exactring.job.spec import hash_job, hash_json
+from exactring.job.spec import hash_json
 from exactring.saved_state.bundle import (
     CHECKPOINTS_NAME,
     EVENTS_NAME,

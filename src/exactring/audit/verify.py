@@ -24,9 +24,10 @@ from exactring.datasets.regular_files import MAX_DOCUMENT_BYTES
 from exactring.errors import InputError, MismatchError, OverflowRefusal
 from exactring.job.arrays import Int32Array
 from exactring.job.constraints import describe_constraints
+from exactring.job.hashes import hash_job_settings
 from exactring.job.job_file import summarize_synthetic
 from exactring.job.layout import Layout
-from exactring.job.spec import Direction, hash_job_settings
+from exactring.job.spec import Direction
 from exactring.numerics.model.checks.bounds import prove_bounds
 from exactring.saved_state.bundle import (
     EVENTS_NAME,

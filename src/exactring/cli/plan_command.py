@@ -63,8 +63,8 @@ def run_plan(
         find_cheapest_hardware,
         find_fewer_machines,
     )
+    from exactring.job.hashes import hash_job
     from exactring.job.layout import Layout
-    from exactring.job.spec import hash_job
     from exactring.numerics.model.checks.bounds import prove_bounds
     from exactring.numerics.optimizer.coefficients import check_min_codes
     from exactring.saved_state.bundle import is_bundle

@@ -4,7 +4,8 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Literal
 
-from exactring.job.spec import Job, JobPaths, hash_job_settings, hash_json
+from exactring.job.hashes import hash_job_settings
+from exactring.job.spec import Job, JobPaths, hash_json
 from exactring.step.collective.plan import Collective
 from exactring.storage.commit_record import CheckpointId
 from exactring.storage.ledger.entry import LedgerEntry

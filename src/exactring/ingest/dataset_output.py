@@ -9,7 +9,6 @@ from collections.abc import Iterator
 from contextlib import closing, contextmanager
 from pathlib import Path
 
-from exactring.compat.readers.checkpoints import CHECKPOINT_NAME
 from exactring.datasets.bundle_files import check_outside_bundles
 from exactring.datasets.manifest import INDEX_NAME, MANIFEST_NAME
 from exactring.datasets.output_directories import (
@@ -19,6 +18,7 @@ from exactring.datasets.output_directories import (
     needs_inner_staging,
 )
 from exactring.errors import InputError
+from exactring.ingest.checkpoints import CHECKPOINT_NAME
 from exactring.object_store import S3Path, StoreUnavailableError
 from exactring.object_store.exclusive_upload import DirectoryUpload
 from exactring.system.files import create_directory, sync_directory

@@ -28,3 +28,15 @@ def unpack_pairs(content: bytes, max_pair_count: int) -> Int64Array:
         raise ValueError(f"the packed pairs are truncated, or more than {max_pair_count}")
     differences = np.frombuffer(planes, np.uint8).reshape(_PAIR_BYTES, -1).T.copy().view("<i8")
     return differences.cumsum(dtype=np.int64).reshape(-1, 2)
+
+
+def check_packed_ranges(
+    content: bytes, max_range_count: int, record_count: int, start: int, stop: int
+) -> None:
+    """Raise ValueError unless the fields that the job hash leaves out follow from the ranges."""
+    bounds = unpack_pairs(content, max_range_count).ravel()
+    is_inside = len(bounds) > 0 and start <= bounds[0] and bounds[-1] <= stop
+    if not is_inside or (bounds[1:] < bounds[:-1]).any():
+        raise ValueError(f"packed_ranges must be ascending, from {start} to {stop}")
+    if (count := int((bounds[1::2] - bounds[::2]).sum())) != record_count:
+        raise ValueError(f"packed_ranges has {count} records, but count is {record_count}")

@@ -49,16 +49,6 @@ def unpack_ranges(records: RecordSet) -> Int64Array:
     return unpack_pairs(records.packed_ranges, MAX_PACKED_RANGE_COUNT)
 
 
-def check_packed_ranges(records: RecordSet, start: int, stop: int) -> None:
-    """Raise ValueError unless the fields that the job hash leaves out follow from the ranges."""
-    bounds = unpack_ranges(records).ravel()
-    is_inside = len(bounds) > 0 and start <= bounds[0] and bounds[-1] <= stop
-    if not is_inside or (bounds[1:] < bounds[:-1]).any():
-        raise ValueError(f"packed_ranges must be ascending, from {start} to {stop}")
-    if (count := int((bounds[1::2] - bounds[::2]).sum())) != records.count:
-        raise ValueError(f"packed_ranges has {count} records, but count is {records.count}")
-
-
 def check_listed_size(sets: Sequence[tuple[bytes, str]]) -> None:
     """Raise InputError if the (packed_ranges, reason) of a job's exclusions expand too far."""
     packed_bytes, listed_bytes = sum(len(packed) for packed, _ in sets), 0

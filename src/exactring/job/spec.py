@@ -49,9 +49,9 @@ class RecordSet(Spec, frozen=True, kw_only=True):
         ) or self.count > stop - start:
             raise ValueError(f"a set needs packed_ranges or bitmap_hash, and a count up to {stop}")
         if self.packed_ranges is not UNSET:
-            from exactring.job.record_sets import check_packed_ranges  # loads NumPy
+            from exactring.job.packed_integers import check_packed_ranges  # loads NumPy
 
-            check_packed_ranges(self, start, stop)
+            check_packed_ranges(self.packed_ranges, MAX_PACKED_RANGE_COUNT, self.count, start, stop)
 
 
 def count_included_records(
@@ -258,17 +258,3 @@ def decode_job(content: bytes, source: object) -> Job:
 def hash_json(value: object) -> str:
     """Return the SHA-256 of value as compact JSON with sorted keys."""
     return hashlib.sha256(msgspec.json.encode(value, order="sorted")).hexdigest()
-
-
-def hash_job(job: Job) -> str:
-    """Return the hash of one revision of job: all settings and all exclusions."""
-    if job.data.excluded_records is UNSET and all(item.records is UNSET for item in job.exclusions):
-        return hash_json(job)
-    from exactring.job.record_sets import hash_listed_form  # loads NumPy
-
-    return hash_listed_form(msgspec.json.encode(job))
-
-
-def hash_job_settings(job: Job) -> str:
-    """Return the hash of job without its exclusions, which enter the chain at their own steps."""
-    return hash_job(msgspec.structs.replace(job, exclusions=()))

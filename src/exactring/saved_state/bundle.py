@@ -16,8 +16,9 @@ from exactring.datasets.bundle_files import is_bundle as is_bundle
 from exactring.datasets.stored_lineage import LINEAGE_NAME
 from exactring.errors import InputError, MismatchError
 from exactring.job.constraints import index_constraints
+from exactring.job.hashes import hash_job
 from exactring.job.job_file import JobFile, describe_job_file, resolve_job
-from exactring.job.spec import Job, check_numerics_version, hash_job
+from exactring.job.spec import Job, check_numerics_version
 from exactring.storage.checkpoints.store import CheckpointStore
 from exactring.storage.commit_record import CheckpointId, Failure, Hash, Natural
 from exactring.storage.ledger.entry import (

@@ -3,7 +3,8 @@
 import msgspec
 
 from exactring.cluster.run_reader import RunReader
-from exactring.job.spec import Job, JobPaths, hash_job_settings
+from exactring.job.hashes import hash_job_settings
+from exactring.job.spec import Job, JobPaths
 from exactring.object_store import parse_path
 from exactring.storage.directories.resolved_job import RESOLVED_JOB_KIND, decode_parent_paths
 

@@ -15,8 +15,9 @@ from exactring.datasets.bitmaps import Bitmaps, get_bitmap_name, open_bitmaps
 from exactring.datasets.manifest import MANIFEST_NAME, list_preprocessing_files, read_manifest
 from exactring.errors import ExactringError, InputError, MismatchError
 from exactring.job.arrays import Int32Array
+from exactring.job.hashes import hash_job, hash_job_settings
 from exactring.job.layout import Layout
-from exactring.job.spec import Job, JobPaths, hash_job, hash_job_settings
+from exactring.job.spec import Job, JobPaths
 from exactring.object_store import parse_path
 from exactring.saved_state.best_checkpoint import BestCheckpoint
 from exactring.saved_state.bundle import (

@@ -23,7 +23,8 @@ from exactring.ingest.lineage import hash_sources
 from exactring.ingest.options import Dialect
 from exactring.ingest.sources.listing import Inputs
 from exactring.job.arrays import Batch
-from exactring.job.spec import Job, hash_job
+from exactring.job.hashes import hash_job
+from exactring.job.spec import Job
 from exactring.object_store import StoreUnavailableError
 from exactring.saved_state.best_checkpoint import BestCheckpoint, BestRecord
 from exactring.saved_state.sources import ClusterSource

@@ -19,8 +19,9 @@ from exactring.ingest.options import normalize_name
 from exactring.job.arrays import Batch
 from exactring.job.column_selection import list_selected_names
 from exactring.job.constraints import describe_constraints, resolve_constraints
+from exactring.job.hashes import hash_job
 from exactring.job.layout import Layout
-from exactring.job.spec import Constraint, Direction, Job, JobPaths, hash_job
+from exactring.job.spec import Constraint, Direction, Job, JobPaths
 from exactring.numerics.sampling.excluded_records import collect_excluded_records
 from exactring.object_store import S3Path
 from exactring.saved_state.outputs import write_output_file

@@ -14,6 +14,7 @@ from exactring.audit.run_settings import load_job_or_bundle
 from exactring.datasets.manifest import read_data_summary
 from exactring.errors import InputError
 from exactring.job.constraints import describe_constraints
+from exactring.job.hashes import hash_job
 from exactring.job.job_file import (
     MAX_DECIMAL_PLACES,
     MAX_STEPS,
@@ -21,7 +22,7 @@ from exactring.job.job_file import (
     describe_job_file,
 )
 from exactring.job.layout import Layout
-from exactring.job.spec import Job, JobPaths, hash_job
+from exactring.job.spec import Job, JobPaths
 from exactring.saved_state.bundle import Bundle
 from exactring.saved_state.outputs import write_output_file
 from exactring.tuning.job_writer import (

@@ -17,8 +17,8 @@ from exactring.numerics.model.statistics import (
     TRACE_FORWARD_THREAD,
 )
 from exactring.numerics.slice_trainer import SliceTrainer
-from tests.numerics.model.test_backward_sampling import draw_case
 from tests.support.network import build_reader, load_weights
+from tests.support.numerics.backward_sampling import draw_case
 
 ROW_COUNT, STEP = 900, 3
 

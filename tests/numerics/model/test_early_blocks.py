@@ -8,7 +8,6 @@ from exactring.kernels.threads import ThreadPool
 from exactring.numerics.model import early_blocks
 from exactring.numerics.model.forward import ALL_UNITS
 from exactring.numerics.slice_trainer import SliceTrainer
-from tests.numerics.model.test_backward_sampling import draw_case
 from tests.support.network import (
     assert_equal_tensors,
     build_reader,
@@ -16,6 +15,7 @@ from tests.support.network import (
     load_weights,
     sum_slices,
 )
+from tests.support.numerics.backward_sampling import draw_case
 
 HIDDEN_SIZES = [40, 530, 530, 7]
 FIRST_UNITS = np.cumsum([0, *(size + -size % PANEL_WIDTH for size in HIDDEN_SIZES)])

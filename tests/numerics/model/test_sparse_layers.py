@@ -3,8 +3,8 @@
 import numpy as np
 import pytest
 
-from tests.numerics.model.test_backward_sampling import draw_case
 from tests.support.network import assert_equal_tensors, load_weights, sum_slices
+from tests.support.numerics.backward_sampling import draw_case
 
 ROW_COUNT = 700
 

@@ -22,8 +22,8 @@ from exactring.ingest.options import Dialect
 from exactring.ingest.sources.listing import Inputs
 from exactring.job.column_selection import list_selected_names
 from exactring.job.constraints import describe_constraints
+from exactring.job.hashes import hash_job
 from exactring.job.layout import Layout
-from exactring.job.spec import hash_job
 from exactring.saved_state.outputs import check_output_file, write_output_file
 from exactring.scoring.comparison import compute_wilson_interval
 

@@ -3,7 +3,7 @@
 from collections.abc import Sequence
 
 from exactring.cluster.protocol import Commit, CommitDefect, MachineState
-from exactring.job.spec import hash_job
+from exactring.job.hashes import hash_job
 from exactring.storage.commit_record import CommitRecord, find_first_missing_step
 from exactring.storage.ledger.entry import LedgerEntry, compute_chain_hash, find_broken_link
 

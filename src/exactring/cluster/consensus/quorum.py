@@ -2,7 +2,7 @@
 
 from collections.abc import Collection, Iterable
 
-from exactring.cluster.control.commit.vote_transfers import list_holders
+from exactring.cluster.consensus.vote_transfers import list_holders
 from exactring.storage.commit_record import CommitRecord, MachineId, Membership, VoteTransfer
 
 ROLLBACK_TOLERANT_MEMBER_COUNT = 5

@@ -32,8 +32,8 @@ from exactring.cluster.run_checks import find_foreign_run_problem
 from exactring.cluster.settings import RunSettings
 from exactring.cluster.status import FINAL_STATES, CheckpointHolders, State, Status
 from exactring.errors import InputError, MismatchError
+from exactring.job.hashes import hash_job
 from exactring.job.layout import Layout
-from exactring.job.spec import hash_job
 from exactring.storage.commit_record import (
     CommitRecord,
     History,

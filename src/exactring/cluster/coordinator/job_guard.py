@@ -16,8 +16,9 @@ from exactring.cluster.store.backend import StoreError
 from exactring.cluster.store.election import POLL_INTERVAL_S
 from exactring.datasets.lineage_revisions import find_removed_column
 from exactring.errors import InputError
+from exactring.job.hashes import hash_job
 from exactring.job.revision import describe_refusal, find_revision_problem
-from exactring.job.spec import Job, hash_job
+from exactring.job.spec import Job
 from exactring.storage.commit_record import CommitRecord, hash_content
 from exactring.storage.directories.history import HistoryStore
 from exactring.system.decoding import DECODE_ERRORS

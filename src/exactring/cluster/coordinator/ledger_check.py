@@ -6,7 +6,7 @@ from collections.abc import Callable
 
 import msgspec
 
-from exactring.job.spec import hash_job
+from exactring.job.hashes import hash_job
 from exactring.storage.commit_record import History
 from exactring.storage.ledger.entry import LedgerEntry, find_broken_link
 

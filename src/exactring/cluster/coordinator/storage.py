@@ -27,7 +27,7 @@ from exactring.cluster.store.election import (
     RECORD_KEY,
     ControlStore,
 )
-from exactring.job.spec import hash_job
+from exactring.job.hashes import hash_job
 from exactring.storage.checksummed_json import decode_value, encode_value
 from exactring.storage.commit_record import CommitRecord, History, Natural, list_revision_files
 from exactring.storage.directories.blobs import is_media_error

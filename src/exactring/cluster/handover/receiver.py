@@ -28,7 +28,7 @@ from exactring.cluster.network.handover_messages import (
     RunListing,
 )
 from exactring.cluster.protocol import Promise
-from exactring.job.spec import hash_job
+from exactring.job.hashes import hash_job
 from exactring.storage.checkpoints.chunk_file import ChunkState
 from exactring.storage.commit_record import History
 from exactring.storage.directories.history import HistoryDelta, HistoryStore

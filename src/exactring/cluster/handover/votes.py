@@ -6,7 +6,7 @@ from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
 
-from exactring.cluster.control.commit import vote_transfers
+from exactring.cluster.consensus import vote_transfers
 from exactring.cluster.handover.held_runs import (
     is_former_peer,
     list_intact_files,

@@ -32,7 +32,7 @@ from exactring.cluster.protocol import MAX_MESSAGE_BYTES, PROTOCOL_VERSION, WORK
 from exactring.cluster.settings import CoordinatorSettings
 from exactring.cluster.status import Status
 from exactring.errors import InputError
-from exactring.job.spec import hash_job
+from exactring.job.hashes import hash_job
 from exactring.object_store import StoreUnavailableError
 from exactring.object_store.transient_errors import is_transient_error
 from exactring.storage.checkpoints.manifest import split_hashes

@@ -31,8 +31,8 @@ from exactring.cluster.worker.state.retained_state import RetainedTrainingState
 from exactring.cluster.worker.state.saving import SaveFlags, Saver
 from exactring.cluster.worker.step_loop import StepLoop, UnconfirmedOverflowError
 from exactring.errors import CorruptionError, ExactringError, MismatchError, OverflowRefusal
+from exactring.job.hashes import hash_job
 from exactring.job.layout import Layout
-from exactring.job.spec import hash_job
 from exactring.object_store.transient_errors import is_transient_error
 from exactring.step.collective.plan import RingMember, RingPlan
 from exactring.step.executor import StepExecutor

@@ -11,7 +11,6 @@ import msgspec
 from msgspec import UNSET
 from msgspec.structs import replace
 
-from exactring.compat.readers.checkpoints import Checkpoints, compute_fingerprint
 from exactring.compat.readers.duplicate_files import check_duplicate_files
 from exactring.compat.readers.encoding import Encoder, get_reading_rules, load_encoder
 from exactring.compat.readers.fitting.diagnosis import diagnose_input
@@ -39,6 +38,7 @@ from exactring.datasets.stored_exclusions import StoredExclusions
 from exactring.datasets.stored_lineage import LINEAGE_NAME, CellHashes
 from exactring.datasets.stored_notation import NOTATION_NAME, copy_date_rules, encode_notation
 from exactring.errors import InputError
+from exactring.ingest.checkpoints import Checkpoints, compute_fingerprint
 from exactring.ingest.dataset_output import STAGED_DATASET_NAME, stage_dataset
 from exactring.ingest.distributions.drift import DriftCheck
 from exactring.ingest.distributions.training_statistics import TrainingStatistics

@@ -17,8 +17,9 @@ from typing import Annotated
 import msgspec
 
 from exactring.errors import ExactringError, InputError, MismatchError
+from exactring.job.hashes import hash_job, hash_job_settings
 from exactring.job.revision import find_revision_problem
-from exactring.job.spec import Job, hash_job, hash_job_settings
+from exactring.job.spec import Job
 from exactring.storage.backups.shards import (
     CHECKPOINTS_NAME,
     MANIFEST_NAME,

@@ -21,7 +21,7 @@ from exactring.cluster.consensus.acceptance import (
     find_commit_defect,
     find_content_defect,
 )
-from exactring.cluster.control.commit.vote_transfers import merge_transfers
+from exactring.cluster.consensus.vote_transfers import merge_transfers
 from exactring.cluster.protocol import (
     ENTRIES_PER_PAGE,
     Commit,
@@ -32,7 +32,8 @@ from exactring.cluster.protocol import (
     StoreFilePart,
 )
 from exactring.errors import CorruptionError, InputError
-from exactring.job.spec import Job, decode_job, hash_job
+from exactring.job.hashes import hash_job
+from exactring.job.spec import Job, decode_job
 from exactring.storage.checkpoints.file_deletion import delete_matching_files
 from exactring.storage.checkpoints.manifest import hash_manifest
 from exactring.storage.checkpoints.store import CheckpointStore

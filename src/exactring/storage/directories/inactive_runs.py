@@ -19,7 +19,7 @@ from typing import BinaryIO
 import msgspec
 
 from exactring.cluster.protocol import DeletedRun, MachineRuns, StoredRun
-from exactring.job.spec import hash_job, hash_job_settings
+from exactring.job.hashes import hash_job, hash_job_settings
 from exactring.storage.checksummed_json import decode_value, encode_value
 from exactring.storage.directories.blobs import DamagedHistoryError
 from exactring.storage.directories.history import HistoryStore

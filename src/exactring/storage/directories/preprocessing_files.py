@@ -34,7 +34,8 @@ from exactring.datasets.stored_notation import (
     read_notation,
 )
 from exactring.errors import InputError, MismatchError
-from exactring.job.spec import Job, hash_job, hash_job_settings
+from exactring.job.hashes import hash_job, hash_job_settings
+from exactring.job.spec import Job
 from exactring.storage.commit_record import hash_content
 from exactring.storage.directories.blobs import is_media_error
 from exactring.storage.directories.history import HistoryStore

@@ -5,7 +5,8 @@ from pathlib import Path
 import msgspec
 
 from exactring.cluster.settings import RunOptions, RunSettings
-from exactring.job.spec import Job, JobPaths, RowMap, hash_job, hash_job_settings
+from exactring.job.hashes import hash_job, hash_job_settings
+from exactring.job.spec import Job, JobPaths, RowMap
 from exactring.object_store import parse_path
 from exactring.storage.commit_record import EMPTY_HASH, Hash, hash_content
 from exactring.storage.directories.preprocessing_files import (

@@ -7,7 +7,8 @@ from collections.abc import Iterable
 import msgspec
 from msgspec import UNSET, UnsetType
 
-from exactring.job.spec import Job, hash_job_settings
+from exactring.job.hashes import hash_job_settings
+from exactring.job.spec import Job
 
 TENSOR_HASH_LENGTH = 8  # hexadecimal digits; enough to name the tensor that differs
 

@@ -7,15 +7,15 @@ from msgspec.structs import replace
 
 from exactring.cluster import protocol
 from exactring.cluster.consensus import quorum
-from exactring.cluster.control.commit.vote_transfers import merge_transfers
+from exactring.cluster.consensus.vote_transfers import merge_transfers
 from exactring.cluster.control.context import Context
 from exactring.cluster.control.events import RecordEpoch, Resign
 from exactring.cluster.control.health.findings import Finding
 from exactring.cluster.control.membership.foreign_runs import ForeignRuns
 from exactring.cluster.control.roster import STALL_LIMIT, Machine, Roster, Worker
 from exactring.cluster.protocol import MachineState
+from exactring.job.hashes import hash_job
 from exactring.job.revision import find_revision_problem
-from exactring.job.spec import hash_job
 from exactring.storage.commit_record import (
     CommitRecord,
     History,

@@ -24,7 +24,7 @@ from exactring.cluster.control.memory_checks import ValueChecksum, check_entry
 from exactring.cluster.control.roster import Machine, Roster
 from exactring.cluster.settings import Origin
 from exactring.errors import CorruptionError, MismatchError
-from exactring.job.spec import hash_job
+from exactring.job.hashes import hash_job
 from exactring.storage.checkpoints.manifest import hash_manifest
 from exactring.storage.commit_record import (
     CheckpointId,

@@ -9,8 +9,9 @@ from msgspec.structs import replace
 from exactring.cluster.control.context import Context
 from exactring.datasets.lineage_revisions import find_removed_column, merge_lineages
 from exactring.errors import InputError, MismatchError
+from exactring.job.hashes import hash_job
 from exactring.job.revision import describe_refusal, find_revision_problem
-from exactring.job.spec import Job, hash_job
+from exactring.job.spec import Job
 from exactring.storage.commit_record import EMPTY_HASH, History, hash_content, list_revision_files
 from exactring.storage.ledger.entry import LedgerEntry, hash_job_input
 

@@ -3,7 +3,7 @@
 from exactring.cluster import protocol
 from exactring.cluster.control.context import Context
 from exactring.cluster.control.roster import Machine, Roster
-from exactring.job.spec import hash_job
+from exactring.job.hashes import hash_job
 from exactring.storage.commit_record import CommitRecord, MachineId
 
 

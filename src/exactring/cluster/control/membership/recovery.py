@@ -30,7 +30,7 @@ from exactring.cluster.control.membership.survey import Survey
 from exactring.cluster.control.roster import Machine, Roster, Worker
 from exactring.cluster.protocol import GenerationFailed, MemoryState
 from exactring.errors import InputError, MismatchError, OverflowRefusal
-from exactring.job.spec import hash_job
+from exactring.job.hashes import hash_job
 from exactring.numerics.optimizer.coefficients import check_min_codes
 from exactring.storage.commit_record import Failure, MachineId
 

@@ -7,8 +7,9 @@ import numpy as np
 
 from exactring.cluster.protocol import MemoryState, Plan, Start
 from exactring.job.arrays import Bytes
+from exactring.job.hashes import hash_job
 from exactring.job.layout import Layout
-from exactring.job.spec import Job, hash_job
+from exactring.job.spec import Job
 from exactring.numerics.held_state import HeldState
 from exactring.storage.ledger.entry import LedgerEntry
 from exactring.system import failpoints

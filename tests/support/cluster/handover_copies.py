@@ -1,0 +1,56 @@
+"""Helpers that cluster/test_handover_copies.py shares with other tests."""
+
+from contextlib import ExitStack, closing
+
+import pytest
+
+from exactring.cluster.handover.peer_book import PeerBook
+from exactring.cluster.handover.receiver import CopyReceiver
+from exactring.cluster.network.chunk_transfer import DiskRequest, receive_request, send_chunks
+from exactring.cluster.network.handover_messages import PeerNotice
+from exactring.cluster.protocol import Peer, Promise
+from exactring.storage.checkpoints.chunk_file import ChunkState
+from exactring.storage.checkpoints.manifest import hash_chunk_state
+from exactring.storage.commit_record import MachineId
+from exactring.storage.directories.history import HistoryStore
+from exactring.transport.endpoint import Endpoint
+
+TIMEOUT_S = 60.0
+
+
+def build_chunk(step, index):
+    state = f"{step:4} {index:4}".encode()
+    return ChunkState(index, hash_chunk_state(state), state)
+
+
+class DataDirectory:
+    def __init__(self, path, zone, stack):
+        self.path, history = path, HistoryStore(path)
+        self.store, disk_id = history.checkpoints, history.open_for_writing()
+        history.store_promise(Promise(1, "leader", "0" * 64))
+        self.receiver, self.peer_book = CopyReceiver(path, disk_id), PeerBook(path, None)
+        endpoint = stack.enter_context(closing(Endpoint("127.0.0.1", 0, None, self._serve_request)))
+        self.peer = Peer(MachineId(path.name, disk_id), ("127.0.0.1", endpoint.port), zone)
+
+    def _serve_request(self, connection):
+        if isinstance(request := receive_request(connection), DiskRequest):
+            send_chunks(connection, self.store.read_chunks(request.step, request.chunks))
+        elif isinstance(request, PeerNotice):
+            self.peer_book.serve_notice(connection, request)
+        else:
+            self.receiver.serve_request(connection, request)
+
+    def write_chunk(self, step, index, is_damaged=False):
+        chunk = build_chunk(step, index)
+        self.store.write_chunks(step, [chunk._replace(content=b"x" * 9) if is_damaged else chunk])
+
+    def has_chunk(self, step, index):
+        return None not in self.store.read_chunks(step, [build_chunk(step, index)[:2]])
+
+
+@pytest.fixture
+def create_directories(tmp_path):
+    with ExitStack() as stack:
+        yield lambda zones: [
+            DataDirectory(tmp_path / f"m{index}", zone, stack) for index, zone in enumerate(zones)
+        ]

@@ -1,0 +1,58 @@
+"""Helpers that cluster/test_vote_transfers.py shares with other tests."""
+
+from collections import Counter
+from contextlib import ExitStack
+
+import pytest
+
+from exactring.cluster.consensus.vote_transfers import list_holders
+from exactring.cluster.handover.peer_client import PeerClient
+from exactring.cluster.handover.sender import CopySender
+from exactring.cluster.handover.votes import balance_votes
+from exactring.cluster.protocol import Promise
+from exactring.storage.commit_record import MachineId
+from exactring.storage.directories.history import HistoryStore
+from exactring.storage.directories.inactive_runs import list_run_directories
+from tests.support.cluster.handover_copies import TIMEOUT_S, DataDirectory
+from tests.support.cluster.history_store import LEDGER, commit_entries
+
+
+class Cluster:
+    """The first voter_count machines are the voters of a run in runs/."""
+
+    def __init__(self, path, stack, zones, voter_count):
+        self.machines = [DataDirectory(path / f"m{i}", zone, stack) for i, zone in enumerate(zones)]
+        voters = self.machines[:voter_count]
+        self.stores = [HistoryStore(item.path / "runs/unknown-00000000") for item in voters]
+        names, disk_ids = (m.path.name for m in voters), (s.open_for_writing() for s in self.stores)
+        self.members = tuple(map(MachineId, names, disk_ids))
+        for store in self.stores:
+            store.store_promise(Promise(1, "leader"))
+            assert commit_entries(store, 1, LEDGER[:5], members=self.members)
+            store.mark_published((1, 1))
+
+    def hand_over(self, leaving, staying):
+        for machine in leaving:
+            peers = [item.peer for item in staying]
+            assert CopySender(machine.path, None).confirm_copies(peers, TIMEOUT_S).is_complete
+
+    def balance_votes(self, machines):
+        for machine in machines:
+            clients = [PeerClient(m.peer, None, TIMEOUT_S) for m in machines if m is not machine]
+            balance_votes(machine.path, machine.peer.zone, clients)
+
+    def count_votes(self):
+        states = read_states(self.machines).values()
+        transfers = [transfer for state in states for transfer in state.vote_transfers]
+        return Counter(holder.name for holder in list_holders(self.members, 1, transfers))
+
+
+@pytest.fixture
+def create_cluster(tmp_path):
+    with ExitStack() as stack:
+        yield lambda *arguments: Cluster(tmp_path, stack, *arguments)
+
+
+def read_states(machines):
+    stores = {m.path.name: HistoryStore(p) for m in machines for p in list_run_directories(m.path)}
+    return {MachineId(name, s.read_disk_id()): s.read_machine_state() for name, s in stores.items()}
