@@ -21,7 +21,7 @@ from exactring.storage.commit_record import (
 )
 from exactring.storage.ledger.entry import LedgerEntry
 
-PROTOCOL_VERSION = 5  # it covers the ring's frames too
+PROTOCOL_VERSION = 6  # it covers the ring's frames too
 WORKER_PATH = "/v1/worker"
 WAITING_HEADER = "Exactring-Waiting"  # the worker has found no leader for several failure timeouts
 MAX_MESSAGE_BYTES = 128 << 20  # of one WebSocket frame
