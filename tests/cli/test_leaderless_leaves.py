@@ -6,7 +6,7 @@ import sys
 import psutil
 import pytest
 
-from exactring.cluster.handover.peer_book import read_peers
+from exactring.cluster.machine.peer_registry import read_peers
 from exactring.storage.directories.history import HistoryStore
 from tests.support import commands
 from tests.support.cli.leaderless_leaves import terminate_machines

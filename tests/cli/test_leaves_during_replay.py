@@ -5,9 +5,9 @@ from contextlib import ExitStack
 import psutil
 import pytest
 
-from exactring.cluster.handover.peer_book import read_peers
 from exactring.cluster.intervals.messages import PeerReport
 from exactring.cluster.intervals.peer_directory import PeerDirectory
+from exactring.cluster.machine.peer_registry import read_peers
 from exactring.cluster.protocol import Peer
 from exactring.storage.commit_record import MachineId
 from tests.support.cli.planned_leaves import ProcessCluster, terminate_process

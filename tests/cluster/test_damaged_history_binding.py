@@ -6,8 +6,8 @@ import time
 import pytest
 from msgspec.structs import replace
 
-from exactring.cluster.handover.final_attempts import HANDOVER_TIMEOUT_S, finish_handover
-from exactring.cluster.handover.sender import CopySender
+from exactring.cluster.machine.handover.final_attempts import HANDOVER_TIMEOUT_S, finish_handover
+from exactring.cluster.machine.handover.sender import CopySender
 from exactring.errors import IncompleteCopyError
 from exactring.storage.directories import inactive_runs
 from exactring.storage.directories.history import HistoryStore

@@ -10,13 +10,13 @@ from random import Random
 import pytest
 from msgspec.structs import replace
 
-from exactring.cluster.handover.final_attempts import (
+from exactring.cluster.machine.handover.final_attempts import (
     HANDOVER_TIMEOUT_S,
     attempt_handover,
     finish_handover,
 )
-from exactring.cluster.handover.peer_book import write_peers
-from exactring.cluster.handover.sender import CopySender
+from exactring.cluster.machine.handover.sender import CopySender
+from exactring.cluster.machine.peer_registry import write_peers
 from exactring.cluster.protocol import DeleteSurplus, Peers, Promise, SurplusCopy
 from exactring.cluster.settings import WorkerSettings
 from exactring.cluster.worker.resources import Resources

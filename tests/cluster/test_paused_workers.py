@@ -7,7 +7,7 @@ from contextlib import ExitStack
 import psutil
 import pytest
 
-from exactring.cluster.launch.paused_workers import PauseMonitor
+from exactring.cluster.machine.paused_workers import PauseMonitor
 from tests.support.commands import (
     COMMAND_TIMEOUT_S,
     start_coordinator,

@@ -7,10 +7,10 @@ from types import SimpleNamespace
 
 import pytest
 
-from exactring.cluster.handover import final_attempts
-from exactring.cluster.handover.final_attempts import HANDOVER_TIMEOUT_S, finish_handover
-from exactring.cluster.handover.peer_book import read_peers, write_peers
-from exactring.cluster.handover.receiver import CopyReceiver
+from exactring.cluster.machine.handover import final_attempts
+from exactring.cluster.machine.handover.final_attempts import HANDOVER_TIMEOUT_S, finish_handover
+from exactring.cluster.machine.handover.receiver import CopyReceiver
+from exactring.cluster.machine.peer_registry import read_peers, write_peers
 from exactring.cluster.protocol import Peer, Peers
 from exactring.errors import IncompleteCopyError
 from exactring.storage.commit_record import MachineId
@@ -58,8 +58,8 @@ def test_notices_show_a_shutdown_until_the_peers_restart(tmp_path, is_silent, ha
         write_peers(leaver.path, Peers(peers, 0, 1.0))
         for other, peer in zip(others, peers, strict=True):
             for is_leaving in (True, not has_restarted):
-                other.peer_book.is_leaving = is_leaving
-                assert other.peer_book.send_notices(peer, [leaver.peer], 60) == []
+                other.peer_registry.is_leaving = is_leaving
+                assert other.peer_registry.send_notices(peer, [leaver.peer], 60) == []
         with pytest.raises(IncompleteCopyError) if has_restarted else nullcontext():
             finish_handover(leaver.path, None, time.monotonic() - HANDOVER_TIMEOUT_S)
 
@@ -68,7 +68,7 @@ def test_notice_for_another_disk_at_the_same_address_adds_no_peer(tmp_path):
     with ExitStack() as stack:
         sender, other = (DataDirectory(tmp_path / name, None, stack) for name in "ab")
         peers = [Peer(MachineId("b", "another-disk"), other.peer.address, None)]
-        assert sender.peer_book.send_notices(sender.peer, peers, 60) == peers
+        assert sender.peer_registry.send_notices(sender.peer, peers, 60) == peers
         assert read_peers(other.path).machines == []
 
 
@@ -77,8 +77,8 @@ def test_handover_continues_after_its_receivers_switch_runs(tmp_path, monkeypatc
         leaver, *others = (DataDirectory(tmp_path / name, None, stack) for name in "abc")
         leaver.write_chunk(1, 0)
         write_peers(leaver.path, Peers(peers := [other.peer for other in others], 0, 60.0))
-        leaver.peer_book.is_leaving = True
-        assert leaver.peer_book.send_notices(leaver.peer, peers, 60) == []
+        leaver.peer_registry.is_leaving = True
+        assert leaver.peer_registry.send_notices(leaver.peer, peers, 60) == []
         for other in others:
             other.receiver.serve_request = lambda *_: None  # it closes the connection
 
@@ -103,10 +103,10 @@ def test_list_of_a_short_term_erases_no_running_peer(tmp_path):
         leaver.write_chunk(1, 0)
         other.receiver.is_leaving = True
         for machines in ([other, *staying], [other]):
-            leaver.peer_book.store_leader_list(Peers([item.peer for item in machines], 0, 60.0))
+            leaver.peer_registry.store_leader_list(Peers([item.peer for item in machines], 0, 60.0))
         finish_handover(leaver.path, None, time.monotonic())
         assert all(directory.has_chunk(1, 0) for directory in staying)
-        leaver.peer_book.store_leader_list(Peers([other.peer], 0, 60.0), is_complete=True)
+        leaver.peer_registry.store_leader_list(Peers([other.peer], 0, 60.0), is_complete=True)
         assert read_peers(leaver.path).machines == [other.peer]
 
 
@@ -117,7 +117,7 @@ def test_peers_that_the_last_leader_never_saw_do_not_prevent_a_shutdown(tmp_path
         leaver.write_chunk(1, 0)
         peers = [Peer(MachineId(name, name), leaver.peer.address, None) for name in "xy"]
         for machines in (peers, []):
-            leaver.peer_book.store_leader_list(Peers(machines, 0, 6.0))
+            leaver.peer_registry.store_leader_list(Peers(machines, 0, 6.0))
         finish_handover(leaver.path, None, time.monotonic() - HANDOVER_TIMEOUT_S)
         assert "no other machine runs" in caplog.text
 
@@ -127,7 +127,7 @@ def test_crashed_peers_that_a_short_term_omits_are_awaited(tmp_path, monkeypatch
         leaver, *others = (DataDirectory(tmp_path / name, None, stack) for name in "abc")
         leaver.write_chunk(1, 0)
         for peers in ([other.peer for other in others], []):
-            leaver.peer_book.store_leader_list(Peers(peers, 0, 60.0))
+            leaver.peer_registry.store_leader_list(Peers(peers, 0, 60.0))
         for other in others:  # they close each connection until the first retry
             monkeypatch.setattr(other.receiver, "serve_request", lambda *_: None)
         clock = SimpleNamespace(monotonic=time.monotonic, sleep=lambda _: monkeypatch.undo())
@@ -144,8 +144,8 @@ def test_silent_peers_with_another_coordinator_url_are_no_shutdown(tmp_path):
         peers = [Peer(other.peer.machine, listener.getsockname(), None) for other in others]
         write_peers(leaver.path, Peers(peers, 0, 1.0))
         for other, peer in zip(others, peers, strict=True):
-            other.peer_book.has_moved = True
-            assert other.peer_book.send_notices(peer, [leaver.peer], 60) == []
+            other.peer_registry.has_moved = True
+            assert other.peer_registry.send_notices(peer, [leaver.peer], 60) == []
         with pytest.raises(IncompleteCopyError):
             finish_handover(leaver.path, None, time.monotonic() - HANDOVER_TIMEOUT_S)
 
@@ -155,7 +155,7 @@ def test_only_two_copies_release_a_machine_that_has_lost_its_leader(tmp_path, st
     with ExitStack() as stack:
         leaver, *others = (DataDirectory(tmp_path / name, None, stack) for name in "abc")
         leaver.write_chunk(1, 0)
-        leaver.peer_book.store_leader_list(Peers([other.peer for other in others], 0, 60.0))
+        leaver.peer_registry.store_leader_list(Peers([other.peer for other in others], 0, 60.0))
         for other in others[staying_count:]:
             other.receiver.is_leaving = True
         if staying_count < 2:

@@ -9,12 +9,12 @@ import pytest
 from msgspec.structs import replace
 
 from exactring.cluster.consensus.vote_transfers import list_holders
-from exactring.cluster.handover import peer_book
-from exactring.cluster.handover.final_attempts import finish_handover
-from exactring.cluster.handover.held_runs import map_run_directories
-from exactring.cluster.handover.peer_book import read_peers, write_peers
-from exactring.cluster.handover.peer_client import PeerClient
-from exactring.cluster.handover.votes import VoteSender
+from exactring.cluster.machine import peer_registry as peer_registry
+from exactring.cluster.machine.handover.final_attempts import finish_handover
+from exactring.cluster.machine.handover.held_runs import map_run_directories
+from exactring.cluster.machine.handover.peer_client import PeerClient
+from exactring.cluster.machine.handover.votes import VoteSender
+from exactring.cluster.machine.peer_registry import read_peers, write_peers
 from exactring.cluster.protocol import Commit, Peer, Peers
 from exactring.cluster.settings import WorkerSettings
 from exactring.cluster.worker.leader.departure import Departure
@@ -38,7 +38,7 @@ def start_worker(machine, url):
     path, endpoint = machine.path, SimpleNamespace(port=machine.peer.address[1])
     settings = WorkerSettings(coordinator_urls=(url,), data_directory=path, machine=path.name)
     training = SimpleNamespace(
-        endpoint=endpoint, peer_book=machine.peer_book, copy_receiver=machine.receiver
+        endpoint=endpoint, peer_registry=machine.peer_registry, copy_receiver=machine.receiver
     )
     departure = Departure(Resources(settings, HistoryStore(path), None, None), training)
     wait_for_thread(departure._notice_thread)
@@ -60,8 +60,8 @@ async def join_cluster(machine, others, url):
 def test_start_notice_adds_only_a_peer_of_the_same_coordinator(cluster, url, expected_count):
     (machine, other), is_served = cluster.machines[:2], threading.Event()
     asyncio.run(join_cluster(machine, [other], "first"))
-    serve_notice = other.peer_book.serve_notice
-    other.peer_book.serve_notice = lambda *request: serve_notice(*request) or is_served.set()
+    serve_notice = other.peer_registry.serve_notice
+    other.peer_registry.serve_notice = lambda *request: serve_notice(*request) or is_served.set()
     start_worker(machine, url)
     assert is_served.wait(TIMEOUT_S)
     assert len(read_peers(other.path).machines) == expected_count
@@ -115,7 +115,7 @@ def test_move_of_a_peer_outlives_a_restart_of_the_leaver(cluster, monkeypatch, l
         start_worker(moved, "first")
     elif later_event:
         asyncio.run(join_cluster(moved, [leaver] * (later_event == "same_leader"), "second"))
-    monkeypatch.setattr(peer_book, "_peer_states", bytearray(len(peer_book._peer_states)))
+    monkeypatch.setattr(peer_registry, "_peer_states", bytearray(len(peer_registry._peer_states)))
     start_worker(leaver, "first")
     finish_handover(leaver.path, None, -math.inf)
     assert bool(moved.store.list_states()) == (later_event in ("same_leader", "same_url"))

@@ -9,7 +9,7 @@ import pytest
 from msgspec.structs import replace
 
 from exactring.cluster.consensus import quorum
-from exactring.cluster.handover.sender import CopySender
+from exactring.cluster.machine.handover.sender import CopySender
 from exactring.cluster.protocol import Commit
 from exactring.storage.directories import history
 from exactring.storage.directories.history import HistoryStore

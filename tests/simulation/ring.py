@@ -45,7 +45,7 @@ class Ring:
             # In a large ring, a worker has links to few others.
             first_rank = worker.start.rank // MAX_PEER_COUNT * MAX_PEER_COUNT
             peers = enumerate(self._workers[first_rank : first_rank + MAX_PEER_COUNT], first_rank)
-            ranks = [rank for rank, peer in peers if not self._world.can_talk(worker, peer)]
+            ranks = [rank for rank, peer in peers if not self._world.is_reachable(worker, peer)]
             worker.report_failure("silent_link" if ranks else "link", *ranks)
 
     def _run_half_step(self):

@@ -183,7 +183,7 @@ class Worker(Process):
         errors = tuple(
             (address, "timed out")
             for address in request.probed_addresses
-            if not self._world.can_talk(self, self._world.ports[address[1]])
+            if not self._world.is_reachable(self, self._world.ports[address[1]])
         )
         is_full = request.probation and self.host in self._world.full_disks
         report = protocol.Prepared(
@@ -197,7 +197,7 @@ class Worker(Process):
 
     def _fetch_plan(self, message, attempt_count):
         source = self._world.ports[message.source[1]]
-        if self._relayed_start is message and self._world.can_talk(self, source):
+        if self._relayed_start is message and self._world.is_reachable(self, source):
             self._receive_plan(source.plan_content or b"")
         if self._relayed_start is message and attempt_count:
             self.call_later(
@@ -216,7 +216,7 @@ class Worker(Process):
 
     def _copy_history(self, connection, request):
         source, order = self._world.ports[request.source[1]], (0, 0)
-        if self._world.can_talk(self, source) and self.host not in self._world.full_disks:
+        if self._world.is_reachable(self, source) and self.host not in self._world.full_disks:
             order = self.disk.copy_history(source.disk, request.leader_id)
         connection.send(protocol.HistoryCopied(order))
 
@@ -300,7 +300,7 @@ class Worker(Process):
             assert step == (0 if is_initial else scenario.origin_step)
             assert (fetch.source == "initial") == (step == 0)
             return set(fetch.chunk_indices)
-        if not self._world.can_talk(self, source):
+        if not self._world.is_reachable(self, source):
             return set()
         if fetch.source == "memory":
             return set(fetch.chunk_indices) & source.chunks if source.step == step else set()
@@ -324,7 +324,9 @@ class Worker(Process):
             return
         world, published = self._world, self._world.published
         peers = {peer.machine: world.ports[peer.address[1]] for peer in request.peers}
-        peers = {key: p for key, p in peers.items() if world.can_talk(self, p) and not p.is_leaving}
+        peers = {
+            key: p for key, p in peers.items() if world.is_reachable(self, p) and not p.is_leaving
+        }
         retention, confirmed = published and published.record.retention, set()
         for step, chunks in self.disk.chunks.items():
             if retention and step < retention.first_step and step not in retention.steps:

@@ -160,7 +160,7 @@ class World:
             self._rings.add(key)
             Ring(self, worker.start.generation, worker.plan)
 
-    def can_talk(self, left, right):
+    def is_reachable(self, left, right):
         is_running = all(worker.is_alive and not worker.is_paused for worker in (left, right))
         return is_running and not self.is_route_cut(left.host, right.host, left.plan)
 

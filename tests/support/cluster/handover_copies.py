@@ -4,8 +4,8 @@ from contextlib import ExitStack, closing
 
 import pytest
 
-from exactring.cluster.handover.peer_book import PeerBook
-from exactring.cluster.handover.receiver import CopyReceiver
+from exactring.cluster.machine.handover.receiver import CopyReceiver
+from exactring.cluster.machine.peer_registry import PeerRegistry
 from exactring.cluster.network.chunk_transfer import DiskRequest, receive_request, send_chunks
 from exactring.cluster.network.handover_messages import PeerNotice
 from exactring.cluster.protocol import Peer, Promise
@@ -28,7 +28,7 @@ class DataDirectory:
         self.path, history = path, HistoryStore(path)
         self.store, disk_id = history.checkpoints, history.open_for_writing()
         history.store_promise(Promise(1, "leader", "0" * 64))
-        self.receiver, self.peer_book = CopyReceiver(path, disk_id), PeerBook(path, None)
+        self.receiver, self.peer_registry = CopyReceiver(path, disk_id), PeerRegistry(path, None)
         endpoint = stack.enter_context(closing(Endpoint("127.0.0.1", 0, None, self._serve_request)))
         self.peer = Peer(MachineId(path.name, disk_id), ("127.0.0.1", endpoint.port), zone)
 
@@ -36,7 +36,7 @@ class DataDirectory:
         if isinstance(request := receive_request(connection), DiskRequest):
             send_chunks(connection, self.store.read_chunks(request.step, request.chunks))
         elif isinstance(request, PeerNotice):
-            self.peer_book.serve_notice(connection, request)
+            self.peer_registry.serve_notice(connection, request)
         else:
             self.receiver.serve_request(connection, request)
 

@@ -6,9 +6,9 @@ from contextlib import ExitStack
 import pytest
 
 from exactring.cluster.consensus.vote_transfers import list_holders
-from exactring.cluster.handover.peer_client import PeerClient
-from exactring.cluster.handover.sender import CopySender
-from exactring.cluster.handover.votes import balance_votes
+from exactring.cluster.machine.handover.peer_client import PeerClient
+from exactring.cluster.machine.handover.sender import CopySender
+from exactring.cluster.machine.handover.votes import balance_votes
 from exactring.cluster.protocol import Promise
 from exactring.storage.commit_record import MachineId
 from exactring.storage.directories.history import HistoryStore

@@ -13,9 +13,9 @@ from contextlib import suppress
 from functools import partial
 
 from exactring.cluster import protocol
-from exactring.cluster.handover.final_attempts import RETRY_INTERVAL_S, finish_handover
 from exactring.cluster.intervals.client import IntervalClient
 from exactring.cluster.intervals.messages import PeerReply, PeerReport
+from exactring.cluster.machine.handover.final_attempts import RETRY_INTERVAL_S, finish_handover
 from exactring.cluster.network.credentials import load_tls_contexts
 from exactring.cluster.processes import HANDED_OVER_EXIT_CODE, UNRELEASED_EXIT_CODE, Child
 from exactring.cluster.settings import WorkerSettings

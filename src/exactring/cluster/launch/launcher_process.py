@@ -25,7 +25,6 @@ from exactring.cluster.launch.local_cluster import (
     decode_settings,
     plan_machines,
 )
-from exactring.cluster.launch.paused_workers import PauseMonitor
 from exactring.cluster.launch.supervisor import (
     format_worker_name,
     list_worker_settings,
@@ -34,6 +33,7 @@ from exactring.cluster.launch.supervisor import (
     run_named_worker,
 )
 from exactring.cluster.logs import configure_logging
+from exactring.cluster.machine.paused_workers import PauseMonitor
 from exactring.cluster.network.addresses import format_url, open_listener, split_url
 from exactring.cluster.processes import Child, ProcessGroup, exit_with_parent
 from exactring.cluster.settings import CoordinatorSettings, WorkerSettings

@@ -13,12 +13,12 @@ from dataclasses import replace
 from functools import partial
 from pathlib import Path
 
-from exactring.cluster.handover.final_attempts import attempt_handover, finish_handover
-from exactring.cluster.handover.peer_book import is_job_running, read_peers
 from exactring.cluster.launch.kernel_cache import WORKER_MODULE, fill_kernel_cache
 from exactring.cluster.launch.kernel_pages import copy_kernel_pages_at_fork
-from exactring.cluster.launch.paused_workers import PauseMonitor
 from exactring.cluster.logs import configure_logging
+from exactring.cluster.machine.handover.final_attempts import attempt_handover, finish_handover
+from exactring.cluster.machine.paused_workers import PauseMonitor
+from exactring.cluster.machine.peer_registry import is_job_running, read_peers
 from exactring.cluster.network.addresses import open_listener, split_url
 from exactring.cluster.network.credentials import (
     check_listen_host,

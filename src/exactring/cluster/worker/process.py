@@ -9,7 +9,7 @@ import time
 from functools import partial
 
 from exactring.cluster import protocol
-from exactring.cluster.handover.peer_book import set_job_running
+from exactring.cluster.machine.peer_registry import set_job_running
 from exactring.cluster.network.credentials import load_tls_contexts
 from exactring.cluster.processes import (
     BLOCKED_LOOP_TIMEOUT_FACTOR,

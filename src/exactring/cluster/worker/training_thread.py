@@ -3,8 +3,8 @@
 from contextlib import suppress
 
 from exactring.cluster import protocol
-from exactring.cluster.handover.peer_book import PeerBook
-from exactring.cluster.handover.receiver import CopyReceiver
+from exactring.cluster.machine.handover.receiver import CopyReceiver
+from exactring.cluster.machine.peer_registry import PeerRegistry
 from exactring.cluster.network.chunk_transfer import (
     DatasetRequest,
     DeltaRequest,
@@ -55,7 +55,7 @@ class TrainingThread:
         self.job_end = JobEndExchange(resources)
         settings = resources.settings
         self.copy_receiver = CopyReceiver(settings.data_directory, resources.history.read_disk_id())
-        self.peer_book = PeerBook(settings.data_directory, resources.tls)
+        self.peer_registry = PeerRegistry(settings.data_directory, resources.tls)
         self.endpoint = self._open_endpoint()
 
     def _open_endpoint(self) -> Endpoint:
@@ -154,7 +154,7 @@ class TrainingThread:
         elif isinstance(request, HandoverRequest):
             self.copy_receiver.serve_request(connection, request)
         elif isinstance(request, PeerNotice):
-            self.peer_book.serve_notice(connection, request)
+            self.peer_registry.serve_notice(connection, request)
         elif isinstance(request, JobEndRequest):
             self.job_end.serve_request(connection, request)
         elif isinstance(request, HistoryRequest):

@@ -10,20 +10,20 @@ from msgspec.structs import replace
 
 from exactring.cluster import protocol
 from exactring.cluster.control.membership.peer_lists import compute_restart_wait_s
-from exactring.cluster.handover.final_attempts import (
+from exactring.cluster.machine.handover.final_attempts import (
     RETRY_INTERVAL_S,
     compute_handover_timeout_s,
     describe_shortfall,
 )
-from exactring.cluster.handover.peer_book import (
+from exactring.cluster.machine.handover.peer_client import PeerClient
+from exactring.cluster.machine.handover.sender import CopySender
+from exactring.cluster.machine.handover.votes import balance_votes
+from exactring.cluster.machine.peer_registry import (
     confirm_addresses,
     is_job_running,
     is_other_cluster,
     read_peers,
 )
-from exactring.cluster.handover.peer_client import PeerClient
-from exactring.cluster.handover.sender import CopySender
-from exactring.cluster.handover.votes import balance_votes
 from exactring.cluster.worker.resources import Resources, Send
 from exactring.cluster.worker.state.saving import SaveFlags
 from exactring.cluster.worker.threads import SerialThread
@@ -62,9 +62,9 @@ class Departure:
         machine = MachineId(settings.machine, resources.history.read_disk_id())
         address = settings.advertised_host, training.endpoint.port
         self._own_peer = protocol.Peer(machine, address, settings.zone)
-        training.peer_book.start_listener = self._receive_start_notice
+        training.peer_registry.start_listener = self._receive_start_notice
         training.copy_receiver.vote_listener = self._receive_votes
-        training.peer_book.has_moved = is_other_cluster(self._peers, settings.coordinator_urls)
+        training.peer_registry.has_moved = is_other_cluster(self._peers, settings.coordinator_urls)
         if settings.worker_index == 0 and self._peers.machines:
             self._notice_thread.submit(self._send_start_notices)
 
@@ -81,7 +81,7 @@ class Departure:
 
     def announce(self, send: Send) -> None:
         """A worker that exits because the job is done is released already."""
-        self._training.copy_receiver.is_leaving = self._training.peer_book.is_leaving = True
+        self._training.copy_receiver.is_leaving = self._training.peer_registry.is_leaving = True
         self._is_address_known.set()
         if self._resources.settings.worker_index == 0:
             self._notice_thread.submit(self._send_leave_notices)
@@ -103,7 +103,7 @@ class Departure:
         self._peers, self.is_leader_exit_planned = peers, peers.is_last
         self._is_address_known.set()
         if self._resources.settings.worker_index == 0:
-            self._peer_thread.submit(lambda: self._training.peer_book.store_leader_list(peers))
+            self._peer_thread.submit(lambda: self._training.peer_registry.store_leader_list(peers))
             self._vote_thread.submit(
                 lambda: self._balance_votes(peers.machines if peers is self._peers else [])
             )
@@ -132,7 +132,7 @@ class Departure:
 
     def _complete_peer_list(self, contacted_at_s: float) -> None:
         """Drop the machines that the leader omits, if the connection has lasted since its list."""
-        peers, book = self._peers, self._training.peer_book
+        peers, book = self._peers, self._training.peer_registry
         if self._resources.contacted_at_s == contacted_at_s:
             self._peer_thread.submit(lambda: book.store_leader_list(peers, is_complete=True))
 
@@ -144,14 +144,14 @@ class Departure:
 
     def _send_notices(self, peers: list[protocol.Peer]) -> list[protocol.Peer]:
         timeout_s = self._peers.failure_timeout_s
-        return self._training.peer_book.send_notices(self._own_peer, peers, timeout_s)
+        return self._training.peer_registry.send_notices(self._own_peer, peers, timeout_s)
 
     def _send_leave_notices(self) -> None:
         if self._send_notices(self._list_peers()):
             time.sleep(LISTING_WAIT_S)
 
     def _send_start_notices(self) -> None:
-        self._training.peer_book.record_move()
+        self._training.peer_registry.record_move()
         peers = self._list_peers()
         interval_s = NOTICE_RETRY_IN_TIMEOUTS * self._peers.failure_timeout_s
         while peers := self._send_notices(peers):

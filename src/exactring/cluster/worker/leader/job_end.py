@@ -6,8 +6,8 @@ import time
 from contextlib import closing, suppress
 
 from exactring.cluster.control.health.heartbeats import INTERVALS_PER_LEADER_TIMEOUT
-from exactring.cluster.handover.peer_book import read_peers
-from exactring.cluster.handover.peer_client import receive_value, send_value
+from exactring.cluster.machine.handover.peer_client import receive_value, send_value
+from exactring.cluster.machine.peer_registry import read_peers
 from exactring.cluster.network.chunk_transfer import JobEndRequest, send_request
 from exactring.cluster.protocol import Peer
 from exactring.cluster.worker.resources import Resources

@@ -9,14 +9,18 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from exactring.cluster.handover.held_runs import (
+from exactring.cluster.machine.handover.held_runs import (
     find_run_directory,
     has_disk_id,
     list_intact_files,
     summarize_run,
 )
-from exactring.cluster.handover.peer_book import read_peers
-from exactring.cluster.handover.peer_client import HistoryWithFiles, receive_value, send_value
+from exactring.cluster.machine.handover.peer_client import (
+    HistoryWithFiles,
+    receive_value,
+    send_value,
+)
+from exactring.cluster.machine.peer_registry import read_peers
 from exactring.cluster.network.chunk_transfer import receive_chunks
 from exactring.cluster.network.handover_messages import (
     ChunkOffer,

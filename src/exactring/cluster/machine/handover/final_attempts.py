@@ -6,15 +6,15 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from exactring.cluster.handover.held_runs import read_retired_disk_ids
-from exactring.cluster.handover.peer_book import (
+from exactring.cluster.machine.handover.held_runs import read_retired_disk_ids
+from exactring.cluster.machine.handover.sender import REQUIRED_COPY_COUNT, Confirmation, CopySender
+from exactring.cluster.machine.peer_registry import (
     PeerState,
     confirm_addresses,
     get_peer_state,
     read_peers,
     record_leaves,
 )
-from exactring.cluster.handover.sender import REQUIRED_COPY_COUNT, Confirmation, CopySender
 from exactring.errors import IncompleteCopyError
 from exactring.transport.endpoint import TlsContexts
 

@@ -7,14 +7,14 @@ from pathlib import Path
 from typing import NamedTuple
 
 from exactring.cluster.consensus import vote_transfers
-from exactring.cluster.handover.held_runs import (
+from exactring.cluster.machine.handover.held_runs import (
     is_former_peer,
     list_intact_files,
     map_run_directories,
     read_retired_disk_ids,
     summarize_run,
 )
-from exactring.cluster.handover.peer_client import HistoryWithFiles, PeerClient
+from exactring.cluster.machine.handover.peer_client import HistoryWithFiles, PeerClient
 from exactring.cluster.network.handover_messages import HistoryOffer, RunKey, RunListing
 from exactring.storage.commit_record import MachineId, VoteTransfer
 from exactring.storage.directories.blobs import DamagedHistoryError

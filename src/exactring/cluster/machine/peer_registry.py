@@ -16,8 +16,8 @@ import msgspec
 from msgspec.structs import replace
 
 from exactring.cluster.control.membership.peer_lists import MIN_PEER_COUNT
-from exactring.cluster.handover.held_runs import has_disk_id
-from exactring.cluster.handover.peer_client import PeerClient, send_value
+from exactring.cluster.machine.handover.held_runs import has_disk_id
+from exactring.cluster.machine.handover.peer_client import PeerClient, send_value
 from exactring.cluster.network.handover_messages import PeerNotice
 from exactring.cluster.protocol import Peer, Peers
 from exactring.cluster.settings import DEFAULT_FAILURE_TIMEOUT_S
@@ -83,7 +83,7 @@ def record_leaves(directory: Path, names: Iterable[str]) -> None:
         _set_peer_state(directory, name, PeerState.HAS_LEFT)
 
 
-class PeerBook:
+class PeerRegistry:
     """One worker's side of the notices. If a write fails, the previous addresses stay."""
 
     def __init__(self, directory: Path, tls: TlsContexts | None) -> None:

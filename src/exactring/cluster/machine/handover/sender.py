@@ -15,16 +15,16 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 from pathlib import Path
 
-from exactring.cluster.handover.held_runs import (
+from exactring.cluster.machine.handover.held_runs import (
     is_former_peer,
     map_damaged_runs,
     map_run_directories,
     read_retired_disk_ids,
     summarize_run,
 )
-from exactring.cluster.handover.peer_book import PeerState, get_peer_state
-from exactring.cluster.handover.peer_client import PeerClient
-from exactring.cluster.handover.votes import VoteSender, offer_history
+from exactring.cluster.machine.handover.peer_client import PeerClient
+from exactring.cluster.machine.handover.votes import VoteSender, offer_history
+from exactring.cluster.machine.peer_registry import PeerState, get_peer_state
 from exactring.cluster.network.handover_messages import (
     ChunkKey,
     ChunkOffer,

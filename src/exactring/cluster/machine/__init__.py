@@ -1,0 +1,1 @@
+"""A machine's launch, leave and run switch."""
