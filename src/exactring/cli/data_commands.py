@@ -308,6 +308,7 @@ def _print_dataset(result: "PrepareResult", as_json: bool) -> None:
         "excluded_count": manifest.record_count - manifest.included_count,
         "positive_count": manifest.positive_count,
         "dataset_hash": result.dataset_hash,
+        "package_hash": result.package_hash,
     }
     if labels := manifest.preprocessing.negative_labels:
         summary["negative_labels"] = list(labels)

@@ -28,7 +28,7 @@ STAGED_DATASET_NAME = "dataset"
 _IO_ERRORS = OSError, StoreUnavailableError
 _DATASET_FILE_NAME = re.compile(
     r"(records|index)\.bin|(vocabulary|keys)-\d+\.txt|(notation|lineage|distributions)\.json"
-    r"|exclusions\.json|excluded-[0-9a-f]{64}\.bin"
+    r"|(exclusions|checksums)\.json|excluded-[0-9a-f]{64}\.bin"
 )
 
 

@@ -117,6 +117,7 @@ class CommitRecord(Struct, frozen=True, kw_only=True):
     # The SHA-256 of two files of the current revision, which every voter stores with its bitmaps.
     lineage_hash: Hash | None = None  # None in the records of earlier releases
     values_hash: Hash = EMPTY_HASH  # of the job file's exclusions by value
+    package_hash: Hash | None = None  # of the first start; None for synthetic data
     is_resumed: bool | None = None  # the run began from a bundle or backup; None if unknown
     resumed_step: Natural | None = None  # the step of that bundle or backup
     step: Natural

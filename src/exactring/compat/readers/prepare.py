@@ -33,6 +33,7 @@ from exactring.datasets.manifest import (
     encode_manifest,
     hash_manifest,
 )
+from exactring.datasets.package import write_dataset_checksums
 from exactring.datasets.stored_distributions import DISTRIBUTIONS_NAME, encode_distributions
 from exactring.datasets.stored_exclusions import StoredExclusions
 from exactring.datasets.stored_lineage import LINEAGE_NAME, CellHashes
@@ -65,6 +66,7 @@ class PrepareResult(NamedTuple):
     warnings: tuple[str, ...]
     spellings: dict[str, str]  # the first file's column names, by normalized name
     resumed_at: str | None = None  # the checkpoint from which an interrupted command continued
+    package_hash: str = ""
 
 
 class _FirstPassResult:
@@ -177,8 +179,14 @@ def prepare_dataset(
                 check_cell_hashes(hashes := hasher.hash_sources())
             lineage = recorder.encode_lineage(hash_manifest(manifest), options, dialect, hashes)
             write_durably(directory / LINEAGE_NAME, lineage)
+        package_hash = write_dataset_checksums(directory)
     return PrepareResult(
-        hash_manifest(manifest), manifest, tuple(sorted(warnings)), schema.spellings, resumed_at
+        hash_manifest(manifest),
+        manifest,
+        tuple(sorted(warnings)),
+        schema.spellings,
+        resumed_at,
+        package_hash,
     )
 
 
