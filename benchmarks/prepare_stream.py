@@ -17,7 +17,7 @@ from dataclasses import dataclass, replace
 import numpy as np
 import pyarrow as pa
 
-from exactring.compat.readers.prepare import prepare_dataset
+from exactring.compat.dispatch import prepare_dataset
 from exactring.data.synthetic_files import LABEL_NAME, build_synthetic_loans
 from exactring.datasets.synthetic import SyntheticSource
 from exactring.ingest.fit import parsed_rows

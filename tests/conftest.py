@@ -3,7 +3,7 @@ import shutil
 import pyarrow.parquet
 import pytest
 
-from exactring.compat.readers.prepare import prepare_dataset
+from exactring.compat.dispatch import prepare_dataset
 from exactring.ingest.options import PrepareOptions
 from tests.support.bundles import train_and_export
 from tests.support.loan_runs import LOAN_JOB, build_loans

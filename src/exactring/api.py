@@ -24,9 +24,10 @@ from exactring.cluster.launch.launcher import run_local_cluster
 from exactring.cluster.launch.local_cluster import LocalClusterSettings
 from exactring.cluster.settings import DEFAULT_RECOMPUTE_FRACTION, RunOptions
 from exactring.cluster.status import Status, check_final_status
-from exactring.compat.readers.prepare import PrepareResult, prepare_dataset
+from exactring.compat.dispatch import prepare_dataset
 from exactring.errors import MismatchError
 from exactring.ingest.options import Dialect, PrepareOptions, convert_to_builtin
+from exactring.ingest.prepare import PrepareResult
 from exactring.ingest.sources.listing import Inputs
 from exactring.object_store import parse_path
 from exactring.saved_state.sources import Step, open_saved_run

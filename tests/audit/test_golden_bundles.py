@@ -12,7 +12,7 @@ import pytest
 from exactring import api
 from exactring.audit.replay import replay_bundle
 from exactring.audit.verify import verify_bundle
-from exactring.compat.readers.prepare import prepare_dataset
+from exactring.compat.dispatch import prepare_dataset
 from exactring.errors import MismatchError
 from exactring.ingest.options import PrepareOptions
 

@@ -12,9 +12,9 @@ import pyarrow.parquet as pq
 import pytest
 
 from exactring.compat.readers.table_reader import TableReader
+from exactring.engines.parallel import OrderedPool
 from exactring.errors import InputError
 from exactring.ingest.options import Dialect
-from exactring.ingest.parallel import OrderedPool
 from exactring.ingest.sources.listing import list_sources
 from exactring.ingest.sources.request import ReadRequest
 from tests.support.tables import assert_batches_equal, build_loan_columns, format_csv

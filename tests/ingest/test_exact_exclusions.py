@@ -5,7 +5,7 @@ import shutil
 import pyarrow as pa
 import pytest
 
-from exactring.compat.readers.prepare import prepare_dataset
+from exactring.compat.dispatch import prepare_dataset
 from exactring.datasets.stored_exclusions import (
     find_dropped_column,
     read_bundle_exclusions,

@@ -17,12 +17,12 @@ import pyarrow.parquet as pq
 import pytest
 from msgspec.structs import replace
 
+from exactring.compat.dispatch import prepare_dataset
 from exactring.compat.readers.fitting.passes import Passes
-from exactring.compat.readers.prepare import prepare_dataset
 from exactring.datasets.manifest import list_preprocessing_files, read_manifest
+from exactring.engines.parallel import OrderedPool
 from exactring.errors import InputError
 from exactring.ingest.options import ColumnFilter, PrepareOptions
-from exactring.ingest.parallel import OrderedPool
 from exactring.job.arrays import MISSING_LEVEL
 from tests.support.stream_reference import draw
 from tests.support.tables import assert_batches_equal, build_loan_columns, format_csv

@@ -10,7 +10,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
-from exactring.compat.readers.prepare import prepare_dataset
+from exactring.compat.dispatch import prepare_dataset
 from exactring.errors import InputError
 from exactring.ingest.options import ColumnFilter, PrepareOptions
 from exactring.object_store import StoreUnavailableError, parse_path
@@ -31,7 +31,7 @@ OPTIONS = {
 @pytest.fixture
 def inputs(tmp_path, use_small_buffers, monkeypatch):
     """A CSV file, and Parquet files with small and large row groups. A late code needs a survey."""
-    monkeypatch.setattr("exactring.ingest.checkpoints.MAX_INTERVAL_S", 0)
+    monkeypatch.setattr("exactring.compat.readers.checkpoints.MAX_INTERVAL_S", 0)
     columns = build_loan_columns(ROW_COUNT) | {
         "loan": [f"L{index}" for index in range(ROW_COUNT)],
         "w": [0.5, 2.25, 1] * (ROW_COUNT // 3),
@@ -144,9 +144,9 @@ def test_two_commands_do_not_share_a_staging_directory(tmp_path, inputs):
 
 KILLED_PROGRAM = """
 import os, signal, sys
-from exactring.ingest import checkpoints
+from exactring.compat.readers import checkpoints
 from exactring.ingest.options import PrepareOptions
-from exactring.compat.readers.prepare import prepare_dataset
+from exactring.compat.dispatch import prepare_dataset
 checkpoints.MAX_INTERVAL_S = 0
 save_checkpoint = checkpoints.Checkpoints._save_checkpoint
 def save_or_die(self, cursor, directories):

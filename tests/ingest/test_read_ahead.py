@@ -6,8 +6,8 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from exactring.compat.readers.table_reader import TableReader
+from exactring.engines.parallel import OrderedPool
 from exactring.ingest.options import Dialect
-from exactring.ingest.parallel import OrderedPool
 from exactring.ingest.sources.listing import list_sources
 from exactring.ingest.sources.request import ReadRequest
 

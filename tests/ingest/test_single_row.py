@@ -8,10 +8,11 @@ import numpy as np
 import pyarrow as pa
 import pytest
 
-from exactring.compat.readers.encoding import InputEncoder, get_reading_rules
+from exactring.compat.readers.encoding import InputEncoder
 from exactring.datasets.stored_notation import read_notation
+from exactring.engines.parallel import OrderedPool
 from exactring.errors import InputError
-from exactring.ingest.parallel import OrderedPool
+from exactring.ingest.encode.encoder import get_reading_rules
 from exactring.ingest.single_row import SingleRowParser
 
 pd = pytest.importorskip("pandas")

@@ -7,7 +7,7 @@ from exactring.audit.replay import replay_bundle
 from exactring.audit.run_settings import load_run_settings
 from exactring.audit.verify import verify_bundle
 from exactring.cluster.settings import RunOptions
-from exactring.compat.readers.prepare import prepare_dataset
+from exactring.compat.dispatch import prepare_dataset
 from exactring.errors import InputError, MismatchError
 from exactring.ingest.options import PrepareOptions
 from exactring.saved_state.bundle import Bundle

@@ -9,7 +9,7 @@ import pytest
 from sklearn.metrics import log_loss, roc_auc_score
 
 from exactring import api
-from exactring.compat.readers.prepare import prepare_dataset
+from exactring.compat.dispatch import prepare_dataset
 from exactring.errors import InputError, MismatchError
 from exactring.ingest.options import PrepareOptions
 from exactring.saved_state.bundle import Bundle

@@ -8,7 +8,7 @@ from datetime import date, timedelta
 
 import numpy as np
 
-from exactring.compat.readers.prepare import prepare_dataset
+from exactring.compat.dispatch import prepare_dataset
 from exactring.data.encoding import encode_inputs
 from exactring.datasets.dataset import DatasetSource
 from exactring.ingest.options import PrepareOptions

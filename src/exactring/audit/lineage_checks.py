@@ -16,7 +16,7 @@ from exactring.compat.readers.exclusions.key_columns import (
     find_stored_key_values,
     match_stored_keys,
 )
-from exactring.compat.readers.fitting.row_selection import IncludedRows, RowSelector
+from exactring.compat.readers.fitting.row_selection import RowSelector
 from exactring.datasets.manifest import ValueRules
 from exactring.datasets.stored_exclusions import (
     StoredExclusion,
@@ -26,6 +26,7 @@ from exactring.datasets.stored_exclusions import (
 from exactring.datasets.stored_lineage import LINEAGE_NAME, CellHashes
 from exactring.errors import InputError, MismatchError
 from exactring.ingest.options import PrepareOptions, normalize_name
+from exactring.ingest.original import IncludedRows
 from exactring.ingest.sources.chunk import Chunk, Mask
 from exactring.numerics.sampling.excluded_records import ExcludedRecords
 

@@ -17,8 +17,7 @@ from exactring.audit.lineage import (
 )
 from exactring.audit.lineage_checks import FalseLineageError, LineageChecker
 from exactring.audit.source_pairing import MAX_PAIRING_COUNT, PairedSource, Pairing, SourceMatcher
-from exactring.compat.readers.fitting.row_selection import ExcludedRowForm, OriginalDataset
-from exactring.compat.readers.prepare import prepare_dataset
+from exactring.compat.dispatch import prepare_dataset
 from exactring.datasets.manifest import Manifest, read_manifest
 from exactring.datasets.stored_exclusions import (
     StoredExclusions,
@@ -30,6 +29,7 @@ from exactring.datasets.stored_notation import StoredNotation, read_notation
 from exactring.errors import InputError, MismatchError
 from exactring.ingest.dataset_output import check_dataset_output
 from exactring.ingest.options import Dialect, PrepareOptions, normalize_name
+from exactring.ingest.original import ExcludedRowForm, OriginalDataset
 from exactring.ingest.sources.binary_uuids import has_byte_column
 from exactring.ingest.sources.listing import Inputs
 from exactring.object_store import parse_path

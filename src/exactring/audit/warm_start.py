@@ -175,7 +175,7 @@ def _find_parent_rows(paths: list[Path], columns: tuple[CategoricalColumn, ...])
     if columns[0] == columns[1]:
         return np.arange(columns[0].cardinality)
     # Imported here, so that only a job with other vocabularies loads PyArrow.
-    from exactring.compat.readers.encoding import read_vocabulary
+    from exactring.ingest.encode.encoder import read_vocabulary
     from exactring.ingest.fit.vocabularies.vocabulary import Vocabularies
 
     parent_keys, keys = map(read_vocabulary, paths, columns)

@@ -25,7 +25,7 @@ from exactring.ingest.options import (
 from exactring.object_store import parse_path
 
 if TYPE_CHECKING:
-    from exactring.compat.readers.prepare import PrepareResult
+    from exactring.ingest.prepare import PrepareResult
 
 _PRINTED_INDEX_COUNT = 1 << 16
 
@@ -199,7 +199,7 @@ def run_prepare(
     )
     dialect = dataclasses.replace(dialect, reader_version=reader_version)
     with shorten_imports():
-        from exactring.compat.readers.prepare import prepare_dataset
+        from exactring.compat.dispatch import prepare_dataset
 
     _print_dataset(prepare_dataset(inputs, output, options, dialect, workers), as_json)
 
@@ -239,9 +239,9 @@ def _read_stored_label(preprocessing: Path | None) -> str:
     if preprocessing is None:
         raise InputError("pass --label COLUMN, or --preprocessing DIR")
     with shorten_imports():
-        from exactring.compat.readers.fitting.reuse import StoredFeatures
+        from exactring.compat.dispatch import read_stored_label
 
-    return StoredFeatures(parse_path(preprocessing)).preprocessing.label
+    return read_stored_label(parse_path(preprocessing))
 
 
 def _parse_row_range(text: str) -> tuple[int, int]:

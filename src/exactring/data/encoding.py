@@ -4,8 +4,8 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
-from exactring.compat.readers.encoding import InputEncoder
-from exactring.ingest.parallel import OrderedPool
+from exactring.compat.dispatch import open_input_encoder
+from exactring.engines.parallel import OrderedPool
 from exactring.ingest.sources.listing import Inputs
 from exactring.job.arrays import Batch
 
@@ -20,5 +20,7 @@ def encode_inputs(
 ) -> Iterator[Batch]:
     """Yield the batches of one InputEncoder.encode_rows(inputs, **options)."""
     with OrderedPool(worker_count) as pool:
-        for rows in InputEncoder(directory, dataset_hash, pool).encode_rows(inputs, **options):
+        for rows in open_input_encoder(directory, dataset_hash, pool).encode_rows(
+            inputs, **options
+        ):
             yield rows.batch

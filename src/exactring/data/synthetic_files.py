@@ -16,8 +16,8 @@ from exactring.datasets.synthetic_terms import (
     FIRST_COUNT_COLUMN,
     LEVELS_PER_COUNT,
 )
+from exactring.engines.parallel import OrderedPool
 from exactring.errors import InputError
-from exactring.ingest.parallel import OrderedPool
 from exactring.job.arrays import MISSING_LEVEL, Int8Array, Int64Array
 from exactring.job.spec import SyntheticSpec
 

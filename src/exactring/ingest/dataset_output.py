@@ -18,13 +18,13 @@ from exactring.datasets.output_directories import (
     needs_inner_staging,
 )
 from exactring.errors import InputError
-from exactring.ingest.checkpoints import CHECKPOINT_NAME
 from exactring.object_store import S3Path, StoreUnavailableError
 from exactring.object_store.exclusive_upload import DirectoryUpload
 from exactring.system.files import create_directory, sync_directory
 from exactring.system.locks import DirectoryLock
 
 STAGED_DATASET_NAME = "dataset"
+CHECKPOINT_NAME = "checkpoint"  # in the staging directory, once it has work to resume
 _IO_ERRORS = OSError, StoreUnavailableError
 _DATASET_FILE_NAME = re.compile(
     r"(records|index)\.bin|(vocabulary|keys)-\d+\.txt|(notation|lineage|distributions)\.json"

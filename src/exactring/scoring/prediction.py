@@ -11,13 +11,14 @@ import numpy as np
 import pyarrow as pa
 from msgspec.structs import replace
 
-from exactring.compat.readers.encoding import EncodedRows, InputEncoder
+from exactring.compat.dispatch import open_input_encoder
 from exactring.datasets.stored_exclusions import BundleLineage, StoredExclusions
+from exactring.engines.parallel import OrderedPool
 from exactring.errors import ExactringError, InputError
 from exactring.ingest.distributions.drift import DriftError
+from exactring.ingest.encode.new_rows import EncodedRows
 from exactring.ingest.lineage import hash_sources
 from exactring.ingest.options import Dialect, convert_to_builtin, normalize_name
-from exactring.ingest.parallel import OrderedPool
 from exactring.ingest.sources.chunk import Column
 from exactring.ingest.sources.listing import Inputs, list_sources
 from exactring.job.spec import Job
@@ -61,7 +62,7 @@ class Model:
         self.step, self.weights_hash = head.step, head.weights_hash
         self._table_pool = OrderedPool()
         with source.open_preprocessing(self._saved.job) as directory:
-            self._encoder = InputEncoder(directory, dataset_hash, self._table_pool)
+            self._encoder = open_input_encoder(directory, dataset_hash, self._table_pool)
         self._lineage, self._exclusions = None, StoredExclusions()
         with suppress(ExactringError, OSError, *DECODE_ERRORS):  # scores do not depend on it
             content = source.read_lineage(self._saved.job) or b"{}"

@@ -11,7 +11,6 @@ from typing import NamedTuple
 import numpy as np
 import pyarrow as pa
 
-from exactring.compat.readers.encoding import get_reading_rules, list_aliases, read_vocabulary
 from exactring.datasets.manifest import (
     MISSING_CATEGORY,
     RESERVED_CATEGORY_COUNT,
@@ -21,6 +20,7 @@ from exactring.datasets.manifest import (
     read_manifest,
 )
 from exactring.datasets.stored_notation import StoredNotation, read_notation
+from exactring.ingest.encode.encoder import get_reading_rules, list_aliases, read_vocabulary
 from exactring.ingest.keys.key_hashes import hash_keys
 from exactring.ingest.sources.arrow_types import SECONDS_PER_DAY
 from exactring.ingest.values.dates import DateRules, list_date_formats, list_date_sentinels

@@ -7,10 +7,10 @@ from exactring.compat.readers.table_reader import TableReader
 from exactring.datasets.manifest import ValueRules
 from exactring.datasets.stored_exclusions import StoredExclusion
 from exactring.datasets.stored_lineage import DatasetLineage, list_time_partitions
+from exactring.engines.parallel import OrderedPool
 from exactring.errors import InputError
 from exactring.ingest.lineage import hash_sources
 from exactring.ingest.options import Dialect, PrepareOptions, normalize_name
-from exactring.ingest.parallel import OrderedPool
 from exactring.ingest.sources.listing import Source
 from exactring.ingest.sources.request import ReadRequest
 

@@ -2,7 +2,7 @@
 
 import itertools
 
-from exactring.ingest.checkpoints import Checkpoints
+from exactring.compat.readers.checkpoints import Checkpoints
 
 
 def interrupt_saves(monkeypatch, period, error=KeyboardInterrupt):

@@ -16,9 +16,9 @@ import pyarrow.parquet as pq
 
 from exactring.compat.readers.table_reader import TableReader
 from exactring.datasets.manifest import ValueRules
+from exactring.engines.parallel import OrderedPool
 from exactring.errors import InputError
 from exactring.ingest.options import Dialect, normalize_name
-from exactring.ingest.parallel import OrderedPool
 from exactring.ingest.sources.arrow_types import has_text_type
 from exactring.ingest.sources.cell_hashes import (
     CellHasher,

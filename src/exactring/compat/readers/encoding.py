@@ -6,161 +6,41 @@ import functools
 import logging
 from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
-from typing import NamedTuple
 
 import msgspec
-import numpy as np
 import pyarrow as pa
-import pyarrow.compute as pc
 
 from exactring.compat.readers.legacy_categories import apply_decimal_commas
 from exactring.compat.readers.table_reader import TableReader
 from exactring.compat.readers.undecided_categories import refuse_undecided_categories
-from exactring.datasets.batches import allocate_batch
 from exactring.datasets.manifest import (
-    OTHER_CATEGORY,
-    RESERVED_CATEGORY_COUNT,
-    CategoricalColumn,
-    ColumnKind,
     Preprocessing,
     ValueRules,
-    get_vocabulary_name,
     read_manifest,
-    read_vocabulary_file,
 )
-from exactring.datasets.stored_notation import StoredNotation, copy_date_rules, read_notation
-from exactring.errors import InputError
+from exactring.datasets.stored_notation import StoredNotation, read_notation
+from exactring.engines.parallel import OrderedPool
 from exactring.ingest.distributions.drift import DriftCheck
 from exactring.ingest.distributions.histograms import read_histograms
 from exactring.ingest.distributions.training_rows import TrainingRowsCheck
-from exactring.ingest.distributions.training_statistics import TrainingStatistics
-from exactring.ingest.features import FeatureParser, Features
-from exactring.ingest.fit.quantiles import LevelTables
-from exactring.ingest.fit.vocabularies.vocabulary import Vocabularies
-from exactring.ingest.keys.key_hashes import hash_keys
+from exactring.ingest.encode.encoder import (
+    get_feature_kinds,
+    get_reading_rules,
+    load_encoder,
+)
+from exactring.ingest.encode.new_rows import EncodedRows
+from exactring.ingest.features import FeatureParser
 from exactring.ingest.options import Dialect, normalize_name
-from exactring.ingest.parallel import OrderedPool
 from exactring.ingest.single_row import SingleRowParser
 from exactring.ingest.sources.chunk import Chunk, Column
-from exactring.ingest.sources.lines import split_lines
 from exactring.ingest.sources.listing import Inputs, Warn, list_sources
 from exactring.ingest.sources.request import ReadRequest
 from exactring.ingest.training_profile import TrainingProfile
-from exactring.ingest.values.dates import STRPTIME_EARLIEST_YEAR
 from exactring.ingest.values.key_shapes import UNAMBIGUOUS_SHAPES
 from exactring.ingest.values.targets import parse_labels, parse_weights
-from exactring.ingest.values.text import (
-    DEFAULT_MISSING_VALUES,
-    build_text_array,
-    parse_texts,
-)
-from exactring.job.arrays import Batch, Int32Array
 from exactring.numerics.sampling.excluded_records import ExcludedRecords
 
 _logger = logging.getLogger(__name__)
-
-
-class Encoder:
-    """Applies preprocessing. Thread-safe.
-
-    vocabularies has the keys of each categorical column, or their hashes if are_hashed is true.
-    drift_check is given for rows that are not those of the vocabularies, and receives them.
-    """
-
-    def __init__(
-        self,
-        preprocessing: Preprocessing,
-        vocabularies: Sequence[pa.Array],
-        are_hashed: bool = False,
-        drift_check: DriftCheck | None = None,
-    ) -> None:
-        self._tables = LevelTables(preprocessing.numeric_columns)
-        self.statistics: TrainingStatistics | None = None  # if set, it receives the rows too
-        self._vocabularies, self._drift_check = Vocabularies(vocabularies), drift_check
-        names = [column.name for column in preprocessing.categorical_columns]
-        self._hashed_names = build_text_array(names) if are_hashed else None
-        self._aliases = None if are_hashed or drift_check is None else _build_aliases(vocabularies)
-
-    def replace_check(self, drift_check: DriftCheck) -> "Encoder":
-        """Return an encoder with the same tables that adds its rows to drift_check."""
-        encoder = copy.copy(self)
-        encoder._drift_check = drift_check
-        return encoder
-
-    def find_categories(self, keys: pa.Array, column_indices: Int32Array) -> Int32Array:
-        """Return the category of each canonical key, without the aliases of format 1."""
-        if self._hashed_names is not None:
-            keys = hash_keys(self._hashed_names.take(column_indices), keys)
-        return self._vocabularies.find_categories(keys, column_indices)
-
-    def encode_features(self, features: Features) -> Batch:
-        """Return the records of features, with label 0 and weight 1."""
-        numeric_count, row_count = features.values.shape
-        batch = allocate_batch(row_count, numeric_count, len(features.codes))
-        batch.labels[:] = 0
-        self._tables.write_levels(features.values, batch.levels)
-        keys = features.keys
-        if self._hashed_names is not None:
-            keys = hash_keys(self._hashed_names.take(features.key_columns), keys)
-        self._vocabularies.write_categories(features._replace(keys=keys), batch.categories)
-        if self._aliases is not None:
-            aliased = np.empty_like(batch.categories)
-            self._aliases.write_categories(
-                features._replace(keys=_canonicalize_keys(features.keys)), aliased
-            )
-            np.copyto(batch.categories, aliased, where=batch.categories == OTHER_CATEGORY)
-        for collector in (self._drift_check, self.statistics):
-            if collector is not None:
-                collector.add_rows(features, batch)
-        return batch
-
-
-def _build_aliases(vocabularies: Sequence[pa.Array]) -> Vocabularies | None:
-    """Format 1 keeps a key's scale and time unit. With these, a new row's 2.5 finds its 2.50."""
-    aliases = list(map(list_aliases, vocabularies))
-    return Vocabularies(aliases) if any(map(len, aliases)) else None
-
-
-def list_aliases(keys: pa.Array) -> pa.Array:
-    """Return the canonical form of each key of format 1, or no keys if none can differ."""
-    has_scale = pc.match_substring_regex(keys, r"^-?\d.*[.:]").true_count
-    return _canonicalize_keys(keys) if has_scale else keys[:0]
-
-
-def _canonicalize_keys(keys: pa.Array) -> pa.Array:
-    rules = ValueRules(literal_values=DEFAULT_MISSING_VALUES, canonical_form=2)
-    return parse_texts(Column("", "", keys, rules)).fill_null("")
-
-
-def load_encoder(
-    preprocessing: Preprocessing,
-    format_version: int,
-    directory: Path,
-    pool: OrderedPool,
-    drift_check: DriftCheck | None = None,
-) -> Encoder:
-    """Return the encoder of preprocessing, whose vocabulary files are in directory."""
-    vocabularies = pool.map_items(
-        lambda item: read_vocabulary(directory / get_vocabulary_name(item[0]), item[1]),
-        enumerate(preprocessing.categorical_columns),
-    )
-    return Encoder(preprocessing, list(vocabularies), format_version > 1, drift_check)
-
-
-def get_feature_kinds(preprocessing: Preprocessing) -> dict[str, ColumnKind]:
-    kinds: dict[str, ColumnKind] = {item.name: item.kind for item in preprocessing.numeric_columns}
-    return kinds | {column.name: "text" for column in preprocessing.categorical_columns}
-
-
-def get_reading_rules(
-    preprocessing: Preprocessing, format_version: int, notation: StoredNotation
-) -> ValueRules:
-    """Return the rules for new rows. Format 1 implies the century of strptime."""
-    if isinstance(notation.date_rules, ValueRules):
-        return copy_date_rules(notation.date_rules, preprocessing.rules)
-    if format_version > 1:
-        return preprocessing.rules
-    return msgspec.structs.replace(preprocessing.rules, earliest_year=STRPTIME_EARLIEST_YEAR)
 
 
 def _fix_text_marks(notation: StoredNotation, preprocessing: Preprocessing) -> StoredNotation:
@@ -172,11 +52,6 @@ def _fix_text_marks(notation: StoredNotation, preprocessing: Preprocessing) -> S
         if name not in (notation.column_decimal_marks or {}):
             text_marks[name] = dict.fromkeys(UNAMBIGUOUS_SHAPES, ",") | text_marks.get(name, {})
     return msgspec.structs.replace(notation, text_marks=text_marks)
-
-
-class EncodedRows(NamedTuple):
-    batch: Batch
-    copied_columns: list[Column]  # as in the input
 
 
 class InputEncoder:
@@ -301,13 +176,3 @@ def _copy_column(
     if pa.types.is_null(cells.type):
         return dataclasses.replace(column, cells=pa.nulls(len(cells), data_type))
     return dataclasses.replace(column, cells=pa.concat_arrays(cells.cast(data_type).chunks))
-
-
-def read_vocabulary(path: Path, column: CategoricalColumn) -> pa.Array:
-    try:
-        keys = split_lines(read_vocabulary_file(path, column))
-    except pa.ArrowInvalid as error:
-        raise InputError(f"vocabulary {path} is invalid: {error}") from error
-    if RESERVED_CATEGORY_COUNT + len(keys) != column.cardinality:
-        raise InputError(f"the {len(keys)} keys of {path} do not fit {column.cardinality=}")
-    return keys

@@ -5,21 +5,20 @@ import os
 from collections import deque
 from collections.abc import Callable
 from pathlib import Path
-from typing import NamedTuple
 
 import msgspec
 from msgspec import UNSET
 from msgspec.structs import replace
 
+from exactring.compat.readers.checkpoints import Checkpoints, compute_fingerprint
 from exactring.compat.readers.duplicate_files import check_duplicate_files
-from exactring.compat.readers.encoding import Encoder, get_reading_rules, load_encoder
 from exactring.compat.readers.fitting.diagnosis import diagnose_input
 from exactring.compat.readers.fitting.fit import FittedColumns, fit_columns
 from exactring.compat.readers.fitting.included_cells import IncludedCellHasher
 from exactring.compat.readers.fitting.passes import FIRST_PASS_STATE, INPUT_STATE, Passes
 from exactring.compat.readers.fitting.prepare_input import PrepareInput
 from exactring.compat.readers.fitting.reuse import StoredFeatures
-from exactring.compat.readers.fitting.row_selection import OriginalDataset, RowSelector
+from exactring.compat.readers.fitting.row_selection import RowSelector
 from exactring.compat.readers.fitting.schema import Schema
 from exactring.compat.readers.fitting.writer import DatasetWriter
 from exactring.datasets.manifest import (
@@ -38,35 +37,27 @@ from exactring.datasets.stored_distributions import DISTRIBUTIONS_NAME, encode_d
 from exactring.datasets.stored_exclusions import StoredExclusions
 from exactring.datasets.stored_lineage import LINEAGE_NAME, CellHashes
 from exactring.datasets.stored_notation import NOTATION_NAME, copy_date_rules, encode_notation
+from exactring.engines.parallel import OrderedPool
 from exactring.errors import InputError
-from exactring.ingest.checkpoints import Checkpoints, compute_fingerprint
 from exactring.ingest.dataset_output import STAGED_DATASET_NAME, stage_dataset
 from exactring.ingest.distributions.drift import DriftCheck
 from exactring.ingest.distributions.training_statistics import TrainingStatistics
+from exactring.ingest.encode.encoder import Encoder, get_reading_rules, load_encoder
 from exactring.ingest.fit.checks.kind_checks import UncertainKindError
 from exactring.ingest.fit.checks.label_leaks import find_label_leaks
 from exactring.ingest.fit.weight_rounding import WeightRounding
 from exactring.ingest.lineage import LineageRecorder
 from exactring.ingest.options import Dialect, PrepareOptions, normalize_name, resolve_dialect
-from exactring.ingest.parallel import OrderedPool
+from exactring.ingest.original import OriginalDataset
+from exactring.ingest.prepare import PrepareResult
 from exactring.ingest.sources.chunk import CellError
 from exactring.ingest.sources.listing import Inputs, list_sources
-from exactring.ingest.values.dates import STRPTIME_EARLIEST_YEAR
-from exactring.ingest.values.text import THOUSANDS_OR_INTEGER, canonicalize_text
+from exactring.ingest.value_rules import build_value_rules
 from exactring.object_store import parse_path
 from exactring.system.files import write_durably
 
 _SPILL_NAME, _CACHE_NAME = "counts", "rows"  # in the staging directory
 _FITTED_STATE = "fitted"
-
-
-class PrepareResult(NamedTuple):
-    dataset_hash: str
-    manifest: Manifest
-    warnings: tuple[str, ...]
-    spellings: dict[str, str]  # the first file's column names, by normalized name
-    resumed_at: str | None = None  # the checkpoint from which an interrupted command continued
-    package_hash: str = ""
 
 
 class _FirstPassResult:
@@ -106,12 +97,12 @@ def prepare_dataset(
     keeps_thousands = dialect.reader_version > 3
     if stored is not None:
         keeps_thousands = bool(stored.notation.applies_mark_to_keys)
-        given_rules = _build_value_rules(options, DEFAULT_FORMAT_VERSION, keeps_thousands)
+        given_rules = build_value_rules(options, DEFAULT_FORMAT_VERSION, keeps_thousands)
         options = stored.adopt_options(options, given_rules)
     default_version = DEFAULT_FORMAT_VERSION if dialect.reader_version > 3 else 2
     format_version = options.format_version or default_version
     options = dataclasses.replace(options, format_version=format_version)
-    rules = _build_value_rules(options, format_version, keeps_thousands)
+    rules = build_value_rules(options, format_version, keeps_thousands)
     if stored is not None:
         stored_rules = get_reading_rules(stored.preprocessing, format_version, stored.notation)
         keeps_scale = options.weight_scale is None
@@ -303,44 +294,6 @@ def _run_first_pass(
         passes = Passes(data, schema, checkpoints, root / _CACHE_NAME)
     assert result.fitted is not None
     return passes, result.fitted
-
-
-def _build_value_rules(
-    options: PrepareOptions, format_version: int, keeps_thousands: bool
-) -> ValueRules:
-    """With keeps_thousands, a missing value like 999.000 is left for the decimal mark to decide."""
-
-    def format_missing_value(text: str) -> str:
-        is_kept = keeps_thousands and THOUSANDS_OR_INTEGER.fullmatch(text.strip())
-        return text.strip() if is_kept else canonicalize_text(text)
-
-    parts = (item.rpartition("=") for item in options.missing_values)
-    missing = {
-        normalize_name(name) + sign + format_missing_value(text) for name, sign, text in parts
-    }
-    items = [options.date_format] if isinstance(options.date_format, str) else options.date_format
-    parts = (item.rpartition("=") for item in items or ())
-    formats = sorted({normalize_name(name) + sign + pattern for name, sign, pattern in parts})
-    is_single = len(formats) == 1 and "=" not in formats[0]
-    if format_version == 1 and (
-        (formats and not is_single) or options.earliest_year not in (None, STRPTIME_EARLIEST_YEAR)
-    ):
-        raise InputError(
-            f"format 1 stores one --date-format for all columns and only --earliest-year "
-            f"{STRPTIME_EARLIEST_YEAR}, not {formats} and {options.earliest_year}"
-        )
-    return ValueRules(
-        missing_values=tuple(sorted(missing)),
-        literal_values=tuple(sorted(set(map(canonicalize_text, options.literal_values)))),
-        percent=options.percent,
-        date_format=formats[0] if is_single else None,
-        other_date_formats=tuple(formats) if formats and not is_single else UNSET,
-        earliest_year=options.earliest_year or UNSET,
-        canonical_form=UNSET if format_version == 1 else 2,
-        weight_scale=UNSET
-        if options.weight_scale in (None, 1)
-        else float(options.weight_scale or 1),
-    )
 
 
 def _split_rules(

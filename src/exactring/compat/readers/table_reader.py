@@ -10,10 +10,10 @@ from typing import Protocol
 import pyarrow as pa
 from msgspec import UNSET
 
+from exactring.compat.readers.object_states import encode_state, restore_state
 from exactring.datasets.stored_notation import StoredNotation
-from exactring.ingest.object_states import encode_state, restore_state
+from exactring.engines.parallel import OrderedPool
 from exactring.ingest.options import normalize_name
-from exactring.ingest.parallel import OrderedPool
 from exactring.ingest.sources.arrow_reader import split_arrow_source
 from exactring.ingest.sources.arrow_types import has_text_type, may_hold_text, simplify_cells
 from exactring.ingest.sources.binary_uuids import load_uuid_chunk

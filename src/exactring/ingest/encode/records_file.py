@@ -9,8 +9,8 @@ from typing import Any
 import numpy as np
 
 from exactring.datasets.pages import PageLayout, seal_groups
+from exactring.engines.parallel import OrderedPool
 from exactring.errors import InputError
-from exactring.ingest.parallel import OrderedPool
 from exactring.job.arrays import Bytes
 from exactring.kernels.sha256 import DIGEST_BYTES
 from exactring.system.files import open_output, sync_file

@@ -53,10 +53,10 @@ from exactring.datasets.stored_exclusions import (
     StoredExclusion,
     read_dataset_exclusions,
 )
+from exactring.engines.parallel import OrderedPool
 from exactring.errors import InputError, MismatchError
 from exactring.ingest.keys.selected_records import SelectedRecords
 from exactring.ingest.options import ColumnFilter, normalize_name
-from exactring.ingest.parallel import OrderedPool
 from exactring.ingest.sources.chunk import Column, Mask, convert_to_mask
 from exactring.ingest.sources.lines import split_lines
 from exactring.ingest.values.dates import parse_dates

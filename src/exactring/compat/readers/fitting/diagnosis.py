@@ -15,7 +15,6 @@ import pyarrow.compute as pc
 
 from exactring.compat.readers.exclusions.key_columns import format_keys
 from exactring.compat.readers.fitting.prepare_input import PrepareInput
-from exactring.compat.readers.fitting.row_selection import IncludedRows
 from exactring.compat.readers.fitting.schema import Schema
 from exactring.datasets.manifest import ColumnKind
 from exactring.errors import InputError
@@ -24,6 +23,7 @@ from exactring.ingest.fit.checks.sentinels import Sentinels, find_sentinels
 from exactring.ingest.fit.date_formats import find_date_formats
 from exactring.ingest.fit.quantiles import QuantileSampler
 from exactring.ingest.fit.weight_rounding import choose_weight_scale
+from exactring.ingest.original import IncludedRows
 from exactring.ingest.sources.chunk import Cause, CellError, Column
 from exactring.ingest.values.dates import parse_dates
 from exactring.ingest.values.numbers import parse_numbers

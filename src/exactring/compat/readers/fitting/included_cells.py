@@ -11,13 +11,13 @@ from pathlib import Path
 import msgspec
 import numpy as np
 
-from exactring.compat.readers.encoding import get_feature_kinds
 from exactring.compat.readers.fitting.prepare_input import PrepareInput
 from exactring.compat.readers.table_reader import TableReader
 from exactring.datasets.bitmaps import get_bitmap_name, open_bitmap
 from exactring.datasets.manifest import ColumnKind, Manifest
 from exactring.datasets.stored_lineage import CellHashes
 from exactring.errors import InputError
+from exactring.ingest.encode.encoder import get_feature_kinds
 from exactring.ingest.options import Dialect, normalize_name
 from exactring.ingest.sources.cell_hashes import (
     CellHasher,

@@ -7,13 +7,13 @@ from typing import TypeVar
 import numpy as np
 import pyarrow as pa
 
+from exactring.compat.readers.checkpoints import Checkpoints
 from exactring.compat.readers.exclusions.key_columns import format_keys
 from exactring.compat.readers.fitting.prepare_input import PrepareInput
-from exactring.compat.readers.fitting.row_selection import IncludedRows
 from exactring.compat.readers.fitting.schema import Schema
-from exactring.ingest.checkpoints import Checkpoints
 from exactring.ingest.fit.checks.kind_checks import check_for_codes
 from exactring.ingest.fit.parsed_rows import ParsedRows, RowCache
+from exactring.ingest.original import IncludedRows
 from exactring.ingest.sources.chunk import Chunk
 from exactring.ingest.sources.lines import join_lines
 

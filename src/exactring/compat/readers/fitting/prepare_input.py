@@ -6,15 +6,16 @@ from typing import TypeVar
 
 import numpy as np
 
-from exactring.compat.readers.fitting.row_selection import IncludedRows, RowSelector
+from exactring.compat.readers.fitting.row_selection import RowSelector
 from exactring.compat.readers.table_reader import TableReader
 from exactring.datasets.manifest import DEFAULT_FORMAT_VERSION, ColumnKind, ValueRules
 from exactring.datasets.stored_notation import StoredNotation
+from exactring.engines.parallel import OrderedPool
 from exactring.errors import InputError
 from exactring.ingest.fit.checks.sentinels import Sentinels
 from exactring.ingest.fit.weight_rounding import WeightRounding
 from exactring.ingest.options import Dialect, PrepareOptions, normalize_name
-from exactring.ingest.parallel import OrderedPool
+from exactring.ingest.original import IncludedRows
 from exactring.ingest.sources.chunk import Chunk, Column, ReadCursor
 from exactring.ingest.sources.listing import Source, Warn
 from exactring.ingest.sources.request import ReadRequest

@@ -11,7 +11,6 @@ import msgspec
 import numpy as np
 import pyarrow.compute as pc
 
-from exactring.compat.readers.encoding import get_feature_kinds, read_vocabulary
 from exactring.compat.readers.exclusions.lifting import ANY_COLUMN, carry_exclusions
 from exactring.compat.readers.fitting.fit import FittedColumns
 from exactring.compat.readers.fitting.passes import Passes
@@ -49,6 +48,7 @@ from exactring.datasets.stored_notation import (
 )
 from exactring.errors import InputError
 from exactring.ingest.distributions.histograms import read_histograms
+from exactring.ingest.encode.encoder import get_feature_kinds, read_vocabulary
 from exactring.ingest.fit.vocabularies.key_counts import KeyCounter
 from exactring.ingest.lineage import describe_filter
 from exactring.ingest.options import (

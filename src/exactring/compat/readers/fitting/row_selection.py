@@ -1,9 +1,7 @@
 """The rows of a chunk that `prepare` does not exclude."""
 
 from collections.abc import Callable, Sequence
-from dataclasses import replace
 from pathlib import Path
-from typing import Literal, NamedTuple, Protocol
 
 import msgspec
 import numpy as np
@@ -18,49 +16,18 @@ from exactring.datasets.stored_exclusions import (
     encode_exclusions,
     subtract_items,
 )
-from exactring.datasets.stored_notation import CellReading, ExclusionReading, StoredNotation
-from exactring.errors import InputError, MismatchError
+from exactring.datasets.stored_notation import CellReading, ExclusionReading
+from exactring.errors import MismatchError
 from exactring.ingest.options import PrepareOptions, normalize_name
+from exactring.ingest.original import (
+    IncludedRows,
+    OriginalDataset,
+    restore_indices,
+)
 from exactring.ingest.sources.chunk import Chunk, Mask
 from exactring.ingest.values.notation import FixedNotation, Notation
-from exactring.numerics.sampling.excluded_records import ExcludedRecords
 from exactring.numerics.sampling.ranges import convert_ranges_to_mask, merge_ranges
 from exactring.system.files import write_durably
-
-# What the input has for excluded records. "unchanged": rows with any cells. "blank": some are CSV
-# rows of bare separators, which are otherwise no records. "absent": no row for any of them.
-ExcludedRowForm = Literal["unchanged", "blank", "absent"]
-
-
-class IncludedRows(NamedTuple):
-    chunk: Chunk  # the included rows only
-    is_included: Mask  # for each record from chunk.first_index on
-
-
-class RowChecker(Protocol):
-    """Checks of `rebuild` that the dataset hash does not imply. They raise MismatchError."""
-
-    column_names: list[str]  # that the original's exclusions read
-    unapplied_items: set[StoredExclusion]  # that select an included row, and so are a job's
-
-    def check_rows(self, rows: IncludedRows, rules: ValueRules) -> None:
-        """Called in every pass, on any thread."""
-
-    def finish_checks(self, directory: Path) -> None:
-        """directory has the manifest and the key files of the rebuilt dataset."""
-
-
-class OriginalDataset(NamedTuple):
-    """The dataset that `rebuild` repeats. Its excluded records replace every exclusion option."""
-
-    dataset_hash: str
-    excluded_records: ExcludedRecords
-    exclusions: StoredExclusions
-    checker: RowChecker
-    row_form: ExcludedRowForm = "unchanged"
-    notation: StoredNotation | None = None  # decides what only erased records showed
-    cell_readings: dict[str, tuple[CellReading, ...]] | None = None  # of its exclusions
-    exclusion_readings: dict[str, ExclusionReading] | None = None
 
 
 class RowSelector:
@@ -144,7 +111,7 @@ class RowSelector:
 
     def _find_included_rows(self, chunk: Chunk) -> IncludedRows:
         if self._original is not None and self._original.row_form == "absent":
-            return _restore_indices(chunk, self._original.excluded_records)
+            return restore_indices(chunk, self._original.excluded_records)
         is_included = ~self.match_excluded(chunk, checks_cells=True)
         if self.inspect_excluded is not None and not is_included.all():
             self.inspect_excluded(chunk.take_rows(np.flatnonzero(~is_included)))
@@ -225,13 +192,3 @@ class RowSelector:
             source.find_notation(notation, name) if notation.reader_version > 3 else None
             for name, source in self._filter_notations
         ]
-
-
-def _restore_indices(chunk: Chunk, excluded: ExcludedRecords) -> IncludedRows:
-    """Give a chunk of an input without the excluded records those that follow each of its rows."""
-    ranks = np.array([chunk.first_index, chunk.first_index + chunk.row_count])
-    if ranks[1] > excluded.included_count:
-        raise InputError(f"the input has more than {excluded.included_count} rows")
-    bounds = excluded.find_included(ranks[ranks < excluded.included_count]).tolist()
-    start, stop = bounds[0] if ranks[0] > 0 else 0, [*bounds, excluded.record_count][1]
-    return IncludedRows(replace(chunk, first_index=start), ~excluded.build_mask(start, stop))

@@ -12,7 +12,6 @@ import msgspec
 import numpy as np
 import pyarrow as pa
 
-from exactring.compat.readers.encoding import read_vocabulary
 from exactring.compat.readers.exclusions.carried_exclusions import (
     StoredMatcher,
     digest_tokens,
@@ -33,6 +32,7 @@ from exactring.errors import InputError
 from exactring.ingest.distributions.calendar_ranges import are_period_keys
 from exactring.ingest.distributions.drift import exceeds_refusal_limit
 from exactring.ingest.distributions.histograms import ColumnHistograms
+from exactring.ingest.encode.encoder import read_vocabulary
 from exactring.ingest.fit.parsed_rows import ParsedRows
 from exactring.ingest.fit.vocabularies.key_counts import (
     CountedKeys,

@@ -8,7 +8,6 @@ from typing import NamedTuple
 import numpy as np
 from msgspec import UNSET, UnsetType
 
-from exactring.compat.readers.encoding import Encoder
 from exactring.compat.readers.fitting.passes import Passes
 from exactring.datasets.bitmaps import get_bitmap_name
 from exactring.datasets.manifest import (
@@ -21,6 +20,7 @@ from exactring.datasets.manifest import (
 )
 from exactring.datasets.pages import pack_records, plan_pages
 from exactring.ingest.distributions.sample_indices import choose_sample_indices
+from exactring.ingest.encode.encoder import Encoder
 from exactring.ingest.encode.records_file import RecordsFile
 from exactring.ingest.fit.checks.label_leaks import SAMPLE_ROW_COUNT
 from exactring.ingest.fit.parsed_rows import ParsedRows

@@ -10,9 +10,9 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
+from exactring.engines.parallel import OrderedPool
 from exactring.ingest.features import Features
 from exactring.ingest.fit.vocabularies.vocabulary import assign_partitions, index_keys
-from exactring.ingest.parallel import OrderedPool
 from exactring.ingest.sources.chunk import convert_to_numpy
 from exactring.ingest.sources.lines import get_text_buffers
 from exactring.job.arrays import Int32Array, Int64Array

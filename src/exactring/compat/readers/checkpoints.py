@@ -17,8 +17,9 @@ from typing import TypeVar
 
 import msgspec
 
-from exactring.ingest.object_states import encode_state, restore_state
-from exactring.ingest.parallel import OrderedPool
+from exactring.compat.readers.object_states import encode_state, restore_state
+from exactring.engines.parallel import OrderedPool
+from exactring.ingest.dataset_output import CHECKPOINT_NAME
 from exactring.ingest.sources.chunk import ReadCursor
 from exactring.ingest.sources.listing import Source
 from exactring.system.decoding import DECODE_ERRORS
@@ -27,7 +28,6 @@ from exactring.system.files import create_directory, sync_directory, write_durab
 Item = TypeVar("Item")
 Result = TypeVar("Result")
 
-CHECKPOINT_NAME = "checkpoint"
 # The interval is a quarter of the time so far, so a short command pays for few checkpoints.
 MIN_INTERVAL_S, MAX_INTERVAL_S = 4.0, 60.0
 _LAYOUT_VERSION = 2  # of the states

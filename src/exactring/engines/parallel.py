@@ -63,7 +63,7 @@ class OrderedPool:
         self,
         function: Callable[[Item], Result],
         items: Iterable[Item],
-        max_pending_count: int | None = None,
+        max_pending_count: int | Callable[[], int] | None = None,
     ) -> Generator[Result, None, None]:
         """Yield function(item) in the order of items, which are drawn only as needed.
 
@@ -75,7 +75,8 @@ class OrderedPool:
         try:
             for future in self._submit_items(function, items):
                 futures.append(future)
-                while futures and (len(futures) > limit or futures[0].done()):
+                count = limit() if callable(limit) else limit
+                while futures and (len(futures) > count or futures[0].done()):
                     yield futures.popleft().result()
             while futures:
                 yield futures.popleft().result()

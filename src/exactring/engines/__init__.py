@@ -1,0 +1,1 @@
+"""Executors for the tasks that read input: a local pool of threads, or any other."""

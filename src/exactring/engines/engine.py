@@ -1,0 +1,178 @@
+"""Running tasks on a concurrent.futures executor, and the chunks of a task on idle threads.
+
+A task is a top-level function of arguments that pickle. It may run on any machine, in any order
+and more than once, so it exchanges bulk data only through files.
+"""
+
+import threading
+from collections import deque
+from collections.abc import Callable, Generator, Hashable, Iterable, Sequence
+from concurrent.futures import CancelledError, Executor, Future, wait
+from contextvars import ContextVar
+from typing import Any, NamedTuple, Self, TypeVar
+
+from exactring.engines.parallel import OrderedPool
+from exactring.system.background import ThreadExecutor
+
+Item = TypeVar("Item")
+Result = TypeVar("Result")
+
+_PENDING_TASKS_PER_WORKER = 8  # so that one long task leaves no worker idle
+_MAX_SHARED_VALUE_COUNT = 8
+
+
+class Engine:
+    """Runs tasks on executor, which has worker_count workers and is shut down by close."""
+
+    def __init__(self, executor: Executor, worker_count: int) -> None:
+        self._executor, self.worker_count = executor, worker_count
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        self._executor.shutdown(cancel_futures=True)
+
+    def map_tasks(
+        self, function: Callable[..., Result], arguments: Iterable[Sequence[Any]]
+    ) -> Generator[Result, None, None]:
+        """Yield function(*item) for each item of arguments. Exceptions keep that order too.
+
+        No task is running once the generator has ended or is closed.
+        """
+        return self._map_calls(function, arguments, lambda: None)
+
+    def _map_calls(
+        self,
+        function: Callable[..., Result],
+        arguments: Iterable[Sequence[Any]],
+        cancel_running: Callable[[], None],
+    ) -> Generator[Result, None, None]:
+        futures: deque[Future[Result]] = deque()
+
+        def take_result() -> Result:
+            result = futures[0].result()  # an interrupt must leave the future in futures
+            futures.popleft()
+            return result
+
+        try:
+            for item in arguments:
+                futures.append(self._executor.submit(function, *item))
+                if len(futures) > _PENDING_TASKS_PER_WORKER * self.worker_count:
+                    yield take_result()
+            while futures:
+                yield take_result()
+        finally:
+            running = [future for future in futures if not future.cancel()]
+            cancel_running()
+            wait(running)
+
+
+class _SharedValues:
+    def __init__(self) -> None:
+        self._lock = threading.RLock()
+        self._values: dict[Hashable, Any] = {}
+
+    def load_value(self, function: Callable[..., Result], *arguments: Hashable) -> Result:
+        key = function, arguments
+        with self._lock:
+            if key not in self._values:
+                if len(self._values) == _MAX_SHARED_VALUE_COUNT:
+                    del self._values[next(iter(self._values))]
+                self._values[key] = function(*arguments)
+            value: Result = self._values[key]
+            return value
+
+
+class _TaskGroup(NamedTuple):
+    """The tasks of one call of LocalEngine.map_tasks."""
+
+    pool: OrderedPool
+    shared_values: _SharedValues
+    unfinished_indices: set[int]
+    is_cancelled: threading.Event
+
+    def count_threads_per_task(self) -> int:
+        return -(-self.pool.worker_count // len(self.unfinished_indices))
+
+
+_current_group: ContextVar[_TaskGroup | None] = ContextVar("task_group", default=None)
+_current_values: ContextVar[_SharedValues] = ContextVar("shared_values")
+_process_values = _SharedValues()
+
+
+class LocalEngine(Engine):
+    """Threads of this process. While it has fewer tasks than threads, map_chunks uses the rest."""
+
+    def __init__(self, worker_count: int | None = None) -> None:
+        self._pool, self._shared_values = OrderedPool(worker_count), _SharedValues()
+        worker_count = self._pool.worker_count
+        super().__init__(ThreadExecutor(worker_count, "task"), worker_count)
+
+    def close(self) -> None:
+        super().close()
+        self._pool.close()
+
+    def map_tasks(
+        self, function: Callable[..., Result], arguments: Iterable[Sequence[Any]]
+    ) -> Generator[Result, None, None]:
+        items = list(arguments)
+        indices = set(range(len(items)))
+        group = _TaskGroup(self._pool, self._shared_values, indices, threading.Event())
+
+        def run_task(index: int, item: Sequence[Any]) -> Result:
+            tokens = _current_group.set(group), _current_values.set(group.shared_values)
+            try:
+                return function(*item)
+            finally:
+                _current_group.reset(tokens[0])
+                _current_values.reset(tokens[1])
+                indices.remove(index)
+
+        if len(items) == 1:
+            yield run_task(0, items[0])
+        else:
+            yield from self._map_calls(run_task, enumerate(items), group.is_cancelled.set)
+
+
+def map_chunks(
+    function: Callable[[Item], Result], items: Iterable[Item], read_ahead_share: float = 1
+) -> Generator[Result, None, None]:
+    """Yield function(item) in order. In a task of a LocalEngine, calls overlap on idle threads.
+
+    read_ahead_share scales the number of items in flight, which is one for each such thread.
+    """
+    if (group := _current_group.get()) is None:
+        yield from map(function, items)
+        return
+
+    def run_chunk(item: Item) -> Result:
+        if group.is_cancelled.is_set():
+            raise CancelledError
+        token = _current_values.set(group.shared_values)
+        try:
+            return function(item)
+        finally:
+            _current_values.reset(token)
+
+    iterator = iter(items)
+    if group.count_threads_per_task() == 1:
+        for result in map(run_chunk, iterator):
+            yield result
+            del result  # or two chunks would be in memory
+            if group.count_threads_per_task() > 1:
+                break
+    yield from group.pool.map_items(
+        run_chunk, iterator, lambda: max(1, int(group.count_threads_per_task() * read_ahead_share))
+    )
+
+
+def load_shared(function: Callable[..., Result], *arguments: Hashable) -> Result:
+    """Return function(*arguments), which the tasks of one process compute once and share.
+
+    The arguments must determine the result, so a path needs the hash of its content.
+    """
+    return _current_values.get(_process_values).load_value(function, *arguments)
