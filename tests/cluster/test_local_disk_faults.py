@@ -1,4 +1,4 @@
-"""A full or read-only disk, or a lock that a paused process holds, blocks nothing for good."""
+"""A full or read-only disk, or a lock that a paused process holds, blocks nothing indefinitely."""
 
 import errno
 import os

@@ -42,7 +42,7 @@ def postpone_every_join():
     """Not a bug: it makes a small cluster admit joiners as a large one does."""
     from exactring.cluster.control.membership import admission
 
-    admission.MIN_PAYBACK_IN_TIMEOUTS, admission.MAX_POSTPONEMENT_IN_TIMEOUTS = 0, 1000
+    admission.MIN_AMORTIZATION_TIME_IN_TIMEOUTS, admission.MAX_POSTPONEMENT_IN_TIMEOUTS = 0, 1000
     admission.MAX_POSTPONEMENT_S = 2000
 
 

@@ -144,7 +144,7 @@ def test_random_faults_on_voters_and_non_voters(create_scenario, seed):
         assert_no_worker_errors(directory)
 
 
-def test_voters_are_lost_for_good_in_waves_during_training(create_scenario):
+def test_voters_are_lost_permanently_in_waves_during_training(create_scenario):
     """Three waves of five are all of the first voters. No wave needs `retire`."""
     cluster = start_mixed_cluster(create_scenario, VERSION_2)
     voters = faults.list_voters(cluster)

@@ -1,4 +1,4 @@
-"""An overflow stops the job in the same way on every worker count, and for good."""
+"""An overflow stops the job in the same way on every worker count, and permanently."""
 
 from dataclasses import replace
 

@@ -50,7 +50,7 @@ class PolicyDriver:
         """Return the seconds for which machine is out after the finding."""
         self.context.now_s += after_s
         finding = Finding(machine, kind, "reason", weight)
-        self.policy.judge_finding(finding, self._machine_count, lambda: is_spare)
+        self.policy.evaluate_finding(finding, self._machine_count, lambda: is_spare)
         return self.measure_remaining_s(machine)
 
     def measure_remaining_s(self, machine=FAULTY_MACHINE):

@@ -1,4 +1,4 @@
-"""Whether a leader should give way when some workers reach only other coordinators."""
+"""Whether a leader should resign when some workers reach only other coordinators."""
 
 from exactring.cluster.chunk_listing import count_listed_chunks
 from exactring.cluster.consensus.quorum import find_missing_writers

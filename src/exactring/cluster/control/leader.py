@@ -320,7 +320,7 @@ class Leader:
         for name in sorted(self._roster.machines.keys() & names):
             self._roster.refuse(self._roster.machines[name], f"machine {name} was retired")
         if self._state.publisher:
-            self._state.publisher.amend()
+            self._state.publisher.update_record()
 
     def _finish_recording(self, publisher: Publisher) -> None:
         publisher.finish_recording()
@@ -417,18 +417,18 @@ class Leader:
         if (last := self._deleted_runs.find_last_step(record)) is None:
             may_have_later_step = self._deleted_runs.may_have_later_step(record, head.memberships)
             if may_have_later_step and not self._discovery.accepts_unknown_saves:
-                publisher.amend(resumed_run_id=self._context.term.leader_id)
+                publisher.update_record(resumed_run_id=self._context.term.leader_id)
         elif last.step > record.head_step and last.job_hash == record.job_hashes[-1]:
-            publisher.amend(lost_head=LostHead(last.step, last.chain_hash))
+            publisher.update_record(lost_head=LostHead(last.step, last.chain_hash))
         elif last.step > record.head_step:
-            publisher.amend(resumed_run_id=self._context.term.leader_id)
+            publisher.update_record(resumed_run_id=self._context.term.leader_id)
 
     def _advance_training(self, publisher: Publisher, recovery: Recovery) -> None:
         latest, stopped_at_unix_s = publisher.latest, self._state.stopped_at_unix_s
         recovery.is_stop_requested = self._state.is_stop_requested
         recovery.is_exiting = self._state.is_exiting
         if latest and latest.record.stopped_at_unix_s != stopped_at_unix_s:
-            publisher.amend(stopped_at_unix_s=stopped_at_unix_s)
+            publisher.update_record(stopped_at_unix_s=stopped_at_unix_s)
             if stopped_at_unix_s is not None:
                 publisher.stopped_at_s = self._context.now_s
         if self._state.failure:
@@ -437,7 +437,7 @@ class Leader:
         elif recovery.generation or not (latest and latest.record.failure):
             recovery.advance_recovery()
         if latest and latest.record.blames != (blames := self._roster.policy.export_blames()):
-            publisher.amend(blames=blames)
+            publisher.update_record(blames=blames)
         publisher.advance_publication()
         if publisher.missing_machines:
             self._roster.lift_optional_quarantines()
@@ -504,7 +504,7 @@ def _record_export(publisher: Publisher, event: events.ExportReported) -> None:
         has_job = record.job_hashes[-1] == event.job_hash
         has_lineage = record.lineage_hash in (None, event.lineage_hash)
         if has_job and has_lineage and steps.issubset(event.checkpoint_steps):
-            publisher.amend(exported_step=record.step)
+            publisher.update_record(exported_step=record.step)
 
 
 def _concerns_reads(event: Event) -> bool:

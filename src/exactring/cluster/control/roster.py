@@ -317,7 +317,7 @@ class Roster:
                 return capacity.take_machine(machine, finding.kind in KINDS_KEPT_FOR_ZONES)
             return min(capacity.machine_count, capacity.worker_count) >= 0
 
-        if self.policy.judge_finding(finding, len(self.machines), take_spare):
+        if self.policy.evaluate_finding(finding, len(self.machines), take_spare):
             self._usable = None
             if machine:
                 machine.is_stale = True

@@ -36,7 +36,7 @@ from exactring.storage.directories.preprocessing_files import (
 from exactring.system import failpoints
 from exactring.system.background import start_daemon_call
 
-OPERATION_TIMEOUT_S = 300.0  # a network file system can block a call for good
+OPERATION_TIMEOUT_S = 300.0  # a network file system can block a call indefinitely
 CALL_RETRY_DELAYS_S = 0.1, 0.2, 0.4  # after an outage, boto3 has used up its own quota of retries
 
 Result = TypeVar("Result")

@@ -30,7 +30,7 @@ from exactring.cluster.status import Status
 from exactring.cluster.store.backend import StoreError
 from exactring.errors import CorruptionError
 
-# In failure timeouts. A coordinator with a stuck disk gives way to another one.
+# In failure timeouts. A coordinator with a stuck disk resigns.
 DISK_TIMEOUT_FACTOR = 6
 HELLO_TIMEOUT_FACTOR = 4
 LEDGER_ENTRY_TIMEOUT_S = 0.0001  # added to a disk timeout for each entry that is read or written

@@ -45,7 +45,7 @@ class HistoryRepair:
             for history in filter(None, (publisher.latest, publisher.published)):
                 for key in _find_missing_hashes(history) & manifests.keys():
                     history.manifests[key] = manifests[key]
-            publisher.amend()  # the next record takes them to every disk that lacks them
+            publisher.update_record()  # the next record takes them to every disk that lacks them
         if state.defect:
             publisher.check_record()
             publisher.check_job()

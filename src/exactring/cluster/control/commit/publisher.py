@@ -123,7 +123,7 @@ class Publisher:
         self._context.job_checksum.check_value()
         self._job_checksum.check_value()
 
-    def amend(self, **fields: Any) -> None:
+    def update_record(self, **fields: Any) -> None:
         if self.latest:
             self.latest = replace(self.latest, record=replace(self.latest.record, **fields))
             self._is_dirty = True
@@ -358,7 +358,7 @@ class Publisher:
         if latest and run.origin and latest.record.head_step < run.origin.step:
             entry = run.expected_ledger[run.origin.step]
             lost_head = LostHead(entry.step, entry.chain_hash)
-            self.amend(lost_head=lost_head, resumed_run_id=self._context.term.leader_id)
+            self.update_record(lost_head=lost_head, resumed_run_id=self._context.term.leader_id)
 
 
 def _index_by_name(machines: Iterable[MachineId]) -> dict[str, MachineId]:

@@ -200,7 +200,7 @@ class SaveCollector:
             return
         publisher.add_save(self._ledger.entries, step, save.manifest, is_archive)
         if saved.overflow:
-            publisher.amend(failure=Failure(OverflowRefusal.exit_code, saved.overflow))
+            publisher.update_record(failure=Failure(OverflowRefusal.exit_code, saved.overflow))
         self._save, self._submitted, self._submitted_order = _Save(), save, saved.order
         self._retained_steps = self._list_retained_steps()
         self._unwritten_ranks[step] = save.reports.keys() - save.durable_ranks

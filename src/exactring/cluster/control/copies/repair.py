@@ -94,7 +94,7 @@ class Repair:
             return
         self._start_round(published, checkpoints)
         if publisher.is_caught_up and is_older_obsolete():
-            publisher.amend(spare_saves=record.spare_saves[1:])
+            publisher.update_record(spare_saves=record.spare_saves[1:])
 
     def _end_round(self, machines: list[Machine]) -> None:
         """Stop waiting for the workers that are lost or overdue."""

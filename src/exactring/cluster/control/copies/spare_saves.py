@@ -147,14 +147,14 @@ class SpareSaves:
         if self.plan_save_copies(machines).copy_count:
             self._chosen_at_s = self._newest_at_s
             kept = record.spare_saves[1:] if is_older_obsolete() else record.spare_saves[:1]
-            publisher.amend(spare_saves=(*kept, newest))
+            publisher.update_record(spare_saves=(*kept, newest))
             return True
         if may_release:  # a later save may fit instead
             self._release_saves(publisher)
         return False
 
     def _release_saves(self, publisher: Publisher) -> None:
-        publisher.amend(spare_saves=())
+        publisher.update_record(spare_saves=())
         self._has_released_saves = True
 
     def _may_retain_save(self, machines: list[Machine], save_count: int) -> bool:

@@ -1,4 +1,4 @@
-"""Freeing a tight disk of the archives' copies beyond the replica count.
+"""Deleting archive copies beyond the replica count from disks with low free space.
 
 A repair during an outage and a handover leave them, once the absent machines have returned.
 """
@@ -46,19 +46,19 @@ class SurplusCopies:
             while self._deleting:
                 del self._asked_at_s[self._deleting.pop()]
         byte_count = sum(count_reserved_bytes(context, published.record.step, len(machines)))
-        tight = [m for m in machines if _get_free_bytes(m) < byte_count or self._is_full(m)]
-        tight = sorted(filter(self._is_due, tight), key=_get_free_bytes)
+        low_space = [m for m in machines if _get_free_bytes(m) < byte_count or self._is_full(m)]
+        low_space = sorted(filter(self._is_due, low_space), key=_get_free_bytes)
         requests: defaultdict[Machine, list[protocol.SurplusCopy]] = defaultdict(list)
         settled_masks: set[tuple[int, ...]] = set()  # without surplus; most archives have the same
-        for archive in published.record.archives if tight else ():
+        for archive in published.record.archives if low_space else ():
             manifest = published.manifests.get(archive.manifest_hash)
             if manifest and archive not in published.record.spare_saves:
                 masks = tuple(m.listing.get_chunk_mask(archive, manifest) for m in machines)
                 if masks not in settled_masks and not self._find_surplus(
-                    archive, manifest, machines, tight, requests
+                    archive, manifest, machines, low_space, requests
                 ):
                     settled_masks.add(masks)
-        self._asked_at_s.update(dict.fromkeys(requests or tight, context.now_s))
+        self._asked_at_s.update(dict.fromkeys(requests or low_space, context.now_s))
         self._deleting.update(requests)
         workers = [machine.choose_worker() for machine in requests]
         for worker, copies in zip(workers, requests.values(), strict=True):
@@ -82,7 +82,7 @@ class SurplusCopies:
         archive: CheckpointId,
         manifest: bytes,
         machines: list[Machine],
-        tight: list[Machine],
+        low_space: list[Machine],
         requests: defaultdict[Machine, list[protocol.SurplusCopy]],
     ) -> bool:
         """Add the surplus copies of archive to requests, and return whether there are any."""
@@ -93,7 +93,7 @@ class SurplusCopies:
         for machine in machines:
             for chunk in machine.listing.list_chunks(archive, manifest):
                 holders[chunk].append(machine)
-        for machine in tight:
+        for machine in low_space:
             for chunk in machine.listing.list_chunks(archive, manifest):
                 others = [other for other in holders[chunk] if other is not machine]
                 by_domain = {domains[other.id.name]: other for other in others}

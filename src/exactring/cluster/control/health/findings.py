@@ -13,4 +13,6 @@ class Finding(NamedTuple):
     reason: str  # completes "NAME is quarantined because ..."; readers see it, so it names no step
     # The blame that it adds. For "flapping" and "slow", the job's lost time in failure timeouts.
     weight: float = 1.0
-    credit: float = 0.0  # in the same unit; it is first subtracted from the earlier blame
+    penalty_reduction: float = (
+        0.0  # in the same unit; it is first subtracted from the earlier blame
+    )

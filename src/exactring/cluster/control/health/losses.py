@@ -65,7 +65,7 @@ class LossDetector:
             if loss.is_early:
                 weight = max(weight, EARLY_LOSS_WEIGHT)
                 reason = "it was lost repeatedly before its first step"
-            credit = loss.contribution_s / timeout_s
+            penalty_reduction = loss.contribution_s / timeout_s
             self._roster.report_finding(
-                Finding(machine_id, "flapping", reason, weight / len(losses), credit)
+                Finding(machine_id, "flapping", reason, weight / len(losses), penalty_reduction)
             )

@@ -113,7 +113,7 @@ class QuarantinePolicy:
     def record_change(self, duration_s: float) -> None:
         self._change_durations_s.append(duration_s)
 
-    def judge_finding(
+    def evaluate_finding(
         self, finding: Finding, machine_count: int, take_spare: Callable[[], bool]
     ) -> bool:
         """Return whether finding starts a quarantine.
@@ -209,7 +209,7 @@ class QuarantinePolicy:
         """Return what remains of the machine's earlier blame of finding's kind."""
         blame, at_s = self._blames.get((finding.machine, finding.kind), (0.0, 0.0))
         decayed = (self._context.now_s - at_s) / decay_s if decay_s else math.inf
-        return max(0.0, blame - decayed - finding.credit)
+        return max(0.0, blame - decayed - finding.penalty_reduction)
 
     def _start_quarantine(self, finding: Finding, duration_s: float, is_optional: bool) -> None:
         context, rule = self._context, RULES[finding.kind]

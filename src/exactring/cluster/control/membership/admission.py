@@ -13,7 +13,7 @@ from exactring.cluster.control.membership.preparation import Preparation
 from exactring.cluster.control.roster import Roster, Worker, is_copying_ledger
 
 # A join is postponed if the joiners would need this long to make up for their generation change,
-MIN_PAYBACK_IN_TIMEOUTS = 12
+MIN_AMORTIZATION_TIME_IN_TIMEOUTS = 12
 # and for at most this long after the last failure, since failures tend to follow each other.
 MAX_POSTPONEMENT_IN_TIMEOUTS = 18
 MAX_POSTPONEMENT_S = 90.0  # a longer failure timeout does not spread the failures further
@@ -118,8 +118,8 @@ class Admission:
             return False
         batch = joiners if self._batch.isdisjoint(joiners) else self._batch.union(joiners)
         member_ratio = len(generation.workers) / max(1, len(batch))
-        payback_s = self._roster.policy.change_duration_s * member_ratio
-        return payback_s >= MIN_PAYBACK_IN_TIMEOUTS * context.timeout_s
+        amortization_time_s = self._roster.policy.change_duration_s * member_ratio
+        return amortization_time_s >= MIN_AMORTIZATION_TIME_IN_TIMEOUTS * context.timeout_s
 
     def _report_losses(self, joiners: Collection[Worker]) -> None:
         roster, reason = self._roster, "it was lost repeatedly during its probation"

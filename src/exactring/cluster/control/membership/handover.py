@@ -119,7 +119,7 @@ class Handover:
         elif leaves:
             self._advance_leaves(staying)
         elif context.now_s >= context.started_at_s + RECONNECT_WAIT_IN_TIMEOUTS * context.timeout_s:
-            self._dismiss_workers()  # single workers of machines that stay
+            self._release_workers()  # single workers of machines that stay
 
     def _list_staying(self) -> list[Machine]:
         return [machine for machine in self._roster.list_usable() if not machine.is_leaving]
@@ -155,7 +155,7 @@ class Handover:
         if len(remaining) + self._peer_lists.count_recent_losses() >= MIN_HOLDER_COUNT:
             self._request_confirmations(remaining)
         elif context.now_s >= roster.unplanned_change_at_s + wait_s and not is_stopping:
-            self._dismiss_workers()
+            self._release_workers()
 
     def _advance_leaves(self, staying: list[Machine]) -> None:
         publisher, generation = self._state.publisher, self._get_generation()
@@ -177,7 +177,7 @@ class Handover:
         is_confirmed = all(leave.confirmed_number >= 0 for leave in self._leaves.values())
         # The members of a new run's first generation hand over once its first save is published.
         if is_blocked and is_confirmed and (self._is_overdue() or not (has_votes or has_members)):
-            self._dismiss_workers()
+            self._release_workers()
 
     def _request_confirmations(self, receivers: list[Machine]) -> None:
         generation, request = self._get_generation(), None
@@ -221,7 +221,7 @@ class Handover:
         if not (is_named and (is_due or self._prevents_resumption(record.members))):
             return True
         if publisher.is_caught_up:
-            publisher.amend()
+            publisher.update_record()
         return False
 
     def _prevents_resumption(self, voters: Membership) -> bool:
@@ -277,7 +277,7 @@ class Handover:
             self._roster.disconnect(worker)
         self._context.log("handover_finished", machines=[machine.id.name for machine in machines])
 
-    def _dismiss_workers(self) -> None:
+    def _release_workers(self) -> None:
         """This leader has nothing more to do. Their supervisors confirm the copies without it."""
         for worker in sorted(self._workers, key=lambda worker: worker.connection_id):
             self._context.send(worker.connection_id, protocol.Release(is_handed_over=False))

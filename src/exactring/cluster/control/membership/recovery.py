@@ -616,7 +616,7 @@ class Recovery:
         if self.lost_archives.target_step is not None:
             return True
         is_overdue = self._timers.poll_missing_chunk_timeout()
-        if not any(point.in_memory) and self._recall_machines(latest.record.step):
+        if not any(point.in_memory) and self._lift_quarantines(latest.record.step):
             return False
         self.recovery_reason = "chunks of the saved step are unavailable; recomputing them"
         is_recomputing = any(point.in_memory)
@@ -626,7 +626,7 @@ class Recovery:
         has_all_sources = are_all_machines_connected and external.is_backup_listed
         return is_recomputing or has_all_sources or is_overdue
 
-    def _recall_machines(self, step: int) -> bool:
+    def _lift_quarantines(self, step: int) -> bool:
         """End optional quarantines, since those machines may have the missing chunks of step.
 
         Each is tried once, so that a faulty one cannot prevent the recomputation.
