@@ -12,6 +12,7 @@ from tests.support import commands
 from tests.support.cli.leaderless_leaves import terminate_machines
 from tests.support.cli.run_switching import TIMEOUT_S, weeks  # noqa: F401
 from tests.support.commands import wait_for_status, write_job_file
+from tests.support.machine_records import has_recorded_end
 from tests.support.ports import find_free_ports
 from tests.support.waiting import wait_until
 
@@ -138,7 +139,7 @@ def test_shutdown_after_a_recomputation_of_a_stopped_job_exits_with_0(tmp_path, 
     with weeks.start_week(job, "first") as coordinator:
         commands.wait_for_progress(weeks.url)
         step = commands.run_json_command("stop", weeks.url)["saved_step"]
-        wait_until(lambda: len(list(tmp_path.glob("[ab]/history.done"))) == 2, TIMEOUT_S)
+        wait_until(lambda: all(has_recorded_end(tmp_path / name) for name in "ab"), TIMEOUT_S)
         for path in tmp_path.glob(f"[ab]/checkpoints/step-{step:09d}/*.chunks"):
             path.unlink()
         commands.run_command("export", weeks.url, "--output", tmp_path / "bundle")

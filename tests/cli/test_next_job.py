@@ -7,11 +7,11 @@ import shutil
 
 import pytest
 
-from exactring.cluster.protocol import Promise
 from exactring.cluster.run_reader import open_run
-from exactring.storage.directories import inactive_runs
+from exactring.storage.directories import run_switch, stored_runs
 from exactring.storage.directories.history import HistoryStore
-from exactring.storage.directories.inactive_runs import describe_runs, finish_switch, request_switch
+from exactring.storage.directories.run_switch import finish_switch, request_switch
+from exactring.storage.directories.stored_runs import describe_runs
 from tests.support.cli.next_job import Coordinators
 from tests.support.cli.run_switching import Weeks
 from tests.support.commands import (
@@ -24,6 +24,7 @@ from tests.support.commands import (
     wait_for_status,
     write_job_file,
 )
+from tests.support.machine_records import delete_record_field
 from tests.support.waiting import wait_until
 
 MARKER_PATH = "checkpoints/step-000000001/marker"
@@ -37,7 +38,7 @@ def coordinators(tmp_path):
 def create_run(directory, settings_hash):
     store = HistoryStore(directory)
     disk_id = store.open_for_writing()
-    store.store_promise(Promise(1, "leader", settings_hash))
+    store.store_promise(1, "leader", settings_hash)
     (directory / MARKER_PATH).parent.mkdir(parents=True)
     (directory / MARKER_PATH).write_text(settings_hash)
     return disk_id
@@ -53,7 +54,7 @@ def test_switch_that_crashes_at_any_point_loses_no_run(tmp_path, monkeypatch):
         request_switch(directory, disk_id, describe_runs(directory).inactive[0].name)
         syncs = iter(range(sync_count))
         with monkeypatch.context() as patch, contextlib.suppress(StopIteration):
-            patch.setattr(inactive_runs, "sync_directory", lambda _, syncs=syncs: next(syncs))
+            patch.setattr(run_switch, "sync_directory", lambda _, syncs=syncs: next(syncs))
             finish_switch(directory)
         finish_switch(directory)
         runs = describe_runs(directory)
@@ -68,11 +69,11 @@ def test_switch_that_crashes_at_any_point_loses_no_run(tmp_path, monkeypatch):
 def test_end_mark_lapses_when_a_later_leader_resumes_the_run(tmp_path):
     create_run(tmp_path, "a" * 64)
     assert not describe_runs(tmp_path).current.has_ended
-    inactive_runs.mark_run_ended(tmp_path)
+    stored_runs.mark_run_ended(tmp_path)
     assert describe_runs(tmp_path).current.has_ended
-    HistoryStore(tmp_path).store_promise(Promise(2, "successor"))
+    HistoryStore(tmp_path).store_promise(2, "successor")
     assert describe_runs(tmp_path).current.has_ended  # its edit may still be refused
-    inactive_runs.mark_run_resumed(tmp_path)
+    stored_runs.mark_run_resumed(tmp_path)
     assert not describe_runs(tmp_path).current.has_ended
 
 
@@ -154,7 +155,7 @@ def export_first_job(directory, coordinators, lost_machine):
         first = open_run(url).stop_job(600)
         run_command("export", url, "--output", directory / "bundle")
         for name in "ab":
-            wait_until(functools.partial(inactive_runs.is_run_exported, directory / name))
+            wait_until(functools.partial(stored_runs.is_run_exported, directory / name))
     return first
 
 
@@ -173,7 +174,7 @@ def test_machine_that_missed_the_end_of_a_deleted_run_answers_no_older_step_of_i
                 wait_for_status(url, lambda status: status.state == "finished")
         shutil.rmtree(tmp_path / "job-1")
         for name in () if has_deletion_records else "ab":
-            (tmp_path / name / "deleted-runs.json").unlink(missing_ok=True)
+            delete_record_field(tmp_path / name, "deleted_runs")
         with coordinators.start_job(1, ENDLESS_STEP_COUNT, min_workers=2):
             resumed = wait_for_status(url, lambda status: status.saved_step is not None)
         assert (resumed.run_id == first.run_id) == has_deletion_records
@@ -203,7 +204,7 @@ def test_next_job_keeps_the_chunks_of_machines_with_a_damaged_state(
         for name in "ab":
             (tmp_path / name / "history/state.json").write_bytes(b"")
             if not has_summary:  # as in an earlier release
-                (tmp_path / name / "history.summary").unlink()
+                delete_record_field(tmp_path / name, "current_run")
         weeks.start_machines()
         job = write_job_file(tmp_path / "2.toml", seed=7 if exclusion else 8, extra=exclusion)
         weeks.run_week(job, "second")
@@ -249,7 +250,7 @@ def test_machine_that_returns_after_its_run_was_deleted_joins_the_next_job(
             first = wait_for_end()
             run_command("export", weeks.url, "--output", tmp_path / "bundle")
             for name in "ab":
-                wait_until(functools.partial(inactive_runs.is_run_exported, tmp_path / name))
+                wait_until(functools.partial(stored_runs.is_run_exported, tmp_path / name))
         for index in (1, 2):
             with weeks.start_week(write_job(index), str(index)):
                 wait_for_end()
@@ -257,7 +258,7 @@ def test_machine_that_returns_after_its_run_was_deleted_joins_the_next_job(
         assert not describe_runs(tmp_path / "c").current.has_ended
         failpoint.unlink()
         for name in () if has_deletion_records else "ab":  # as after an earlier release
-            (tmp_path / name / "deleted-runs.json").unlink()
+            delete_record_field(tmp_path / name, "deleted_runs")
         [machine] = weeks.start_machines(names="c")
         with weeks.start_week(write_job(3), "3", "--min-workers", 3) as coordinator:
             wait_until(

@@ -7,6 +7,7 @@ from contextlib import ExitStack
 
 import psutil
 import pytest
+from exactring.cluster.handover.peer_book import read_peers
 
 from exactring.cluster.control.copies.placement import sort_into_holder_order
 from tests.faults.faults import flip_bits
@@ -61,8 +62,8 @@ def test_machines_hand_over_without_a_coordinator_and_the_last_ones_exit_with_0(
 def test_leaving_machines_wait_for_the_next_leader_and_hand_over_their_votes(cluster):
     coordinator = cluster.train_until_step(25, "abc")
     cluster.start_machines("def")
-    paths = [cluster.directory / name / "peers.json" for name in "abc"]
-    wait_until(lambda: all(p.exists() and p.read_text().count("disk_id") == 5 for p in paths), 30)
+    paths = [cluster.directory / name for name in "abc"]
+    wait_until(lambda: all(len(read_peers(p).machines) == 5 for p in paths), 30)
     coordinator.kill()
     for name in "abc":
         cluster.machines[name].terminate()

@@ -20,6 +20,7 @@ from tests.support.commands import (
     wait_for_status,
     write_job_file,
 )
+from tests.support.machine_records import has_recorded_end
 from tests.support.proxies import TcpProxy
 from tests.support.waiting import wait_until
 
@@ -78,7 +79,7 @@ def test_follower_exits_although_the_leader_dies_at_the_end(tmp_path, stack):
     )
     for name in "ab":
         start_machine(stack, ",".join(urls), tmp_path / name, "--threads", 1, "--exit-when-done")
-    wait_until((tmp_path / "a" / "history.done").exists, 900, interval_s=0.001)
+    wait_until(lambda: has_recorded_end(tmp_path / "a"), 900, interval_s=0.001)
     processes[index := find_leader_index(tmp_path)].kill()
     assert processes[1 - index].wait(60) == 0
 

@@ -8,11 +8,11 @@ import pytest
 
 from exactring.audit.export import export_bundle
 from exactring.cluster.client import CoordinatorClient
-from exactring.cluster.protocol import Promise
 from exactring.storage.checkpoints.chunk_file import ChunkState
 from exactring.storage.checkpoints.manifest import hash_chunk_state
 from exactring.storage.directories.history import HistoryStore
-from exactring.storage.directories.inactive_runs import describe_runs, finish_switch, request_switch
+from exactring.storage.directories.run_switch import finish_switch, request_switch
+from exactring.storage.directories.stored_runs import describe_runs
 from tests.support import commands
 from tests.support.cli.run_switching import (
     TIMEOUT_S,
@@ -27,6 +27,7 @@ from tests.support.commands import (
     wait_for_status,
     write_job_file,
 )
+from tests.support.machine_records import has_recorded_end
 from tests.support.waiting import wait_until
 
 
@@ -34,7 +35,7 @@ from tests.support.waiting import wait_until
 def test_exported_run_is_kept_if_it_was_resumed_since(tmp_path, later_event):
     store, _ = store_exported_run(tmp_path)
     if later_event == "promise":
-        store.store_promise(Promise(2, "successor"))
+        store.store_promise(2, "successor")
     elif later_event == "save":
         store.checkpoints.write_chunks(
             9, [ChunkState(0, hash_chunk_state(b"12345678"), b"12345678")]
@@ -96,7 +97,7 @@ def test_job_with_other_exclusions_follows_a_finished_one(tmp_path, weeks):
 def test_refused_edit_leaves_a_stopped_run_ended(tmp_path, weeks):
     weeks.start_machines()
     weeks.run_week(write_job_file(tmp_path / "1.toml"), "first", "--until-step", 5)
-    wait_until(lambda: len(list(tmp_path.glob("?/history.done"))) == 2, TIMEOUT_S)
+    wait_until(lambda: all(has_recorded_end(tmp_path / name) for name in "ab"), TIMEOUT_S)
     edited = write_job_file(tmp_path / "1.toml", extra=format_exclusion(3))
     weeks.run_week(edited, "first", exit_code=2)
     weeks.run_week(write_job_file(tmp_path / "2.toml", seed=2), "second")
@@ -126,18 +127,18 @@ def test_running_workers_read_a_repaired_dataset(tmp_path, weeks):
 
 @pytest.mark.slow
 def test_machine_with_a_full_disk_deletes_its_exported_run_for_the_next_job(tmp_path, weeks):
-    """A disk has no room for switch.json while it has the first job's chunks."""
+    """A disk has no room for a directory in runs/ while it has the first job's chunks."""
     program = """
 import errno, pathlib
 from exactring.cli.main import main
-from exactring.storage.directories import inactive_runs
+from exactring.storage.directories import run_switch
 
-def write_durably(path, content, write=inactive_runs.write_durably):
-    if path.name == "switch.json" and any(path.parent.glob("checkpoints/*/*.chunks")):
+def create_directory(path, create=run_switch.create_directory):
+    if path.parent.name == "runs" and any(path.parents[1].glob("checkpoints/*/*.chunks")):
         raise OSError(errno.ENOSPC, "full")
-    write(path, content)
+    create(path)
 
-inactive_runs.write_durably = write_durably
+run_switch.create_directory = create_directory
 main()
 """
     with pytest.MonkeyPatch.context() as patch:

@@ -3,7 +3,7 @@
 import pytest
 
 from exactring.storage.directories.history import HistoryStore
-from exactring.storage.directories.inactive_runs import describe_runs
+from exactring.storage.directories.stored_runs import describe_runs
 from tests.support.cli.leaderless_leaves import terminate_machines
 from tests.support.cli.run_switching import TIMEOUT_S, format_exclusion, weeks  # noqa: F401
 from tests.support.commands import wait_for_status, write_job_file

@@ -6,7 +6,7 @@ import psutil
 import pytest
 
 from exactring.cluster.machine.peer_registry import read_peers
-from exactring.storage.directories.history import HistoryStore
+from exactring.cluster.replica import Replica
 from tests.support import commands
 from tests.support.cli.leaderless_leaves import terminate_machines
 from tests.support.cli.run_switching import TIMEOUT_S, weeks  # noqa: F401
@@ -73,4 +73,4 @@ def test_machine_that_switches_after_sigterm_hands_over(tmp_path, weeks, monkeyp
         assert weeks.start_machines(*OPTIONS, names="a")[0].wait(TIMEOUT_S) == 0
     for name in "cd":
         assert list((tmp_path / name).glob("runs/*/checkpoints/step-*12/*.chunks"))
-    assert any(HistoryStore(path).read_vote_transfers() for path in tmp_path.glob("[cd]/runs/*"))
+    assert any(Replica(path).read_vote_transfers() for path in tmp_path.glob("[cd]/runs/*"))

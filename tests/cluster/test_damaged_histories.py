@@ -6,12 +6,12 @@ import pytest
 from msgspec.structs import replace
 
 from exactring.cluster import protocol
+from exactring.cluster.replica import Replica
 from exactring.cluster.run_reader import DirectoryReader
 from exactring.errors import CorruptionError
 from exactring.storage.checkpoints.chunk_file import ChunkState
 from exactring.storage.checkpoints.manifest import hash_chunk_state
 from exactring.storage.commit_record import Retention
-from exactring.storage.directories.history import HistoryStore
 from tests.support.cluster.damaged_histories import fail_reads
 from tests.support.jobs import build_job
 from tests.support.ledgers import build_ledger
@@ -29,8 +29,8 @@ def commit_history(store, history, first_step=0):
 
 
 def create_store(directory, history=FIRST):
-    (store := HistoryStore(directory)).open_for_writing()
-    store.store_promise(protocol.Promise(1, "leader"))
+    (store := Replica(directory)).open_for_writing()
+    store.store_promise(1, "leader")
     commit_history(store, history)
     return store
 
@@ -88,7 +88,7 @@ def test_wrong_retention_deletes_no_archive(tmp_path):
 def test_machine_with_an_unreadable_file_keeps_its_vote(tmp_path, monkeypatch, pattern):
     disk_id = create_store(tmp_path).read_disk_id()
     fail_reads(monkeypatch, tmp_path, pattern)
-    store = HistoryStore(tmp_path)
+    store = Replica(tmp_path)
     assert store.open_for_writing() == disk_id
     assert not store.has_job_ended()
     assert not store.read_machine_state().is_history_readable

@@ -1,17 +1,15 @@
 """A machine whose history is damaged still knows the run of its chunks."""
 
 import shutil
-import time
 
 import pytest
 from msgspec.structs import replace
 
-from exactring.cluster.machine.handover.final_attempts import HANDOVER_TIMEOUT_S, finish_handover
 from exactring.cluster.machine.handover.sender import CopySender
-from exactring.errors import IncompleteCopyError
-from exactring.storage.directories import inactive_runs
+from exactring.storage.directories import run_deletion, run_switch
 from exactring.storage.directories.history import HistoryStore
-from exactring.storage.directories.inactive_runs import describe_runs, store_run_summary
+from exactring.storage.directories.machine_record import RunEntry, update_run_entry
+from exactring.storage.directories.stored_runs import describe_runs, store_run_summary
 from tests.support.backups import flip_bit
 from tests.support.cli.run_switching import store_exported_run, switch_twice
 from tests.support.cluster.handover_copies import TIMEOUT_S, build_chunk, create_directories
@@ -62,7 +60,7 @@ def test_checkpoints_keep_a_damaged_history_bound_to_its_run(tmp_path, has_check
 @pytest.mark.parametrize("pattern", DAMAGED_PATTERNS)
 def test_ended_run_without_a_summary_stays_bound_to_its_job(tmp_path, pattern):
     record = store_finished_run(tmp_path).read_published_record()
-    (tmp_path / "history.done").write_text('[1,"leader"]')
+    update_run_entry(tmp_path, lambda _: RunEntry(ended_epoch=1))
     damage_history(tmp_path, pattern)
     open_directory(tmp_path)
     current = describe_runs(tmp_path).current
@@ -80,7 +78,6 @@ def test_run_without_a_summary_or_an_end_mark_can_be_switched_from(tmp_path):
 def test_job_file_binds_no_machine_of_a_local_replay(tmp_path):
     (tmp_path / "coordinator").mkdir()
     store_finished_run(directory := tmp_path / "machines/machine-0")
-    (directory / "history.done").write_text('[1,"leader"]')
     damage_history(directory, "state.json")
     open_directory(directory)
     assert HistoryStore(directory).read_settings_hash() is None
@@ -89,8 +86,8 @@ def test_job_file_binds_no_machine_of_a_local_replay(tmp_path):
 @pytest.mark.parametrize("pattern", DAMAGED_PATTERNS)
 def test_damaged_inactive_run_can_be_switched_back_to(tmp_path, pattern):
     store_finished_run(tmp_path)
-    inactive_runs.request_switch(tmp_path, open_directory(tmp_path), None)
-    inactive_runs.finish_switch(tmp_path)
+    run_switch.request_switch(tmp_path, open_directory(tmp_path), None)
+    run_switch.finish_switch(tmp_path)
     runs = describe_runs(tmp_path)
     damage_history(next(tmp_path.glob("runs/*")), pattern)
     assert runs.inactive and describe_runs(tmp_path) == runs
@@ -118,7 +115,7 @@ def store_copy_of_deleted_run(leaver, others):
     for other in others:
         (copy := HistoryStore(other.path / "runs" / path.name)).open_for_writing()
         copy.store_published(exported)
-        inactive_runs.free_exported_runs(other.path, None)
+        run_deletion.free_exported_runs(other.path, None)
     return store, path
 
 
@@ -150,20 +147,13 @@ def test_continued_copy_of_a_deleted_run_is_handed_over(create_directories, cont
     assert all(any(other.path.glob("runs/*/checkpoints/*/*.chunks")) for other in others)
 
 
-def test_damaged_deletion_record_is_ignored(tmp_path):
+@pytest.mark.parametrize("name", ["machine-0.json", "machine-1.json"])
+def test_damaged_copy_of_the_machine_record_loses_no_deletion(tmp_path, name):
     store_exported_run(tmp_path)
     switch_twice(tmp_path)
-    deleted, path = describe_runs(tmp_path).deleted, tmp_path / "deleted-runs.json"
+    deleted, path = describe_runs(tmp_path).deleted, tmp_path / name
     assert deleted["run"].step == 2
-    for offset in range(path.stat().st_size):
+    for offset in range(len(path.read_bytes().rstrip()) + 2):
         flip_bit(path, offset)
-        assert describe_runs(tmp_path).deleted in ({}, deleted)
+        assert describe_runs(tmp_path).deleted == deleted
         flip_bit(path, offset)
-
-
-def test_damaged_peer_list_is_no_shutdown(create_directories):
-    [leaver] = create_directories([None])
-    leaver.write_chunk(7, 0)
-    (leaver.path / "peers.json").write_text("damaged")
-    with pytest.raises(IncompleteCopyError):
-        finish_handover(leaver.path, None, time.monotonic() - HANDOVER_TIMEOUT_S)

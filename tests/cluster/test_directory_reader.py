@@ -8,10 +8,10 @@ import pytest
 from msgspec.structs import replace
 
 from exactring.cluster.client import UnavailableError
-from exactring.cluster.protocol import Commit, Promise
+from exactring.cluster.protocol import Commit
+from exactring.cluster.replica import Replica
 from exactring.cluster.run_reader import DirectoryReader
 from exactring.storage.commit_record import MachineId
-from exactring.storage.directories.history import HistoryStore
 from exactring.storage.directories.run_directory import STORE_FILE, ClusterInfo, write_cluster_info
 from exactring.storage.ledger.entry import decode_entries
 from exactring.system.locks import DirectoryLock
@@ -24,9 +24,9 @@ OLD_STEP, NEW_STEP = 4, 8
 def write_history(directory, published_step, stored_step=None, member_count=3):
     members = tuple(MachineId(f"machine-{i}", f"disk-{i}") for i in range(member_count))
     shutil.rmtree(directory, ignore_errors=True)
-    store = HistoryStore(directory)
+    store = Replica(directory)
     store.open_for_writing()
-    store.store_promise(Promise(1, "leader"))
+    store.store_promise(1, "leader")
     assert commit_entries(store, published_step, LEDGER[: published_step + 1], members=members)
     store.mark_published((1, published_step))
     if stored_step is not None:
@@ -101,7 +101,7 @@ def write_unpublished_save(directory):
     paths = [directory / f"machines/machine-{index}" for index in range(3)]
     for path in paths:
         write_history(path, OLD_STEP, NEW_STEP)
-    return list(map(HistoryStore, paths))
+    return list(map(Replica, paths))
 
 
 @pytest.mark.parametrize("mirrored_step", [OLD_STEP, NEW_STEP])
@@ -126,7 +126,7 @@ def test_crash_during_the_next_leaders_first_commit_does_not_go_back(tmp_path, a
     added = tuple(MachineId(f"machine-{3 + i}", f"disk-{3 + i}") for i in range(added_count))
     record = replace(record, epoch=2, sequence=1, members=record.members + added)
     for store in stores:
-        store.store_promise(Promise(2, "next"))
+        store.store_promise(2, "next")
         store.store_commit(Commit(record, "next", None, []), [])
         assert store.read_stored_record() == record
         is_unknown = added_count and store is stores[-1]

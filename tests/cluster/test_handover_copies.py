@@ -18,12 +18,12 @@ from exactring.cluster.machine.handover.final_attempts import (
 from exactring.cluster.machine.handover.sender import CopySender
 from exactring.cluster.machine.peer_registry import write_peers
 from exactring.cluster.protocol import DeleteSurplus, Peers, Promise, SurplusCopy
+from exactring.cluster.replica import Replica
 from exactring.cluster.settings import WorkerSettings
 from exactring.cluster.worker.resources import Resources
 from exactring.cluster.worker.state.surplus_deletion import delete_surplus
 from exactring.errors import IncompleteCopyError
 from exactring.storage.checkpoints.store import CheckpointStore
-from exactring.storage.directories.history import HistoryStore
 from tests.support.cluster.handover_copies import TIMEOUT_S, DataDirectory, build_chunk
 from tests.support.cluster.handover_copies import create_directories as create_directories
 from tests.support.cluster.history_store import LEDGER, commit_entries
@@ -102,7 +102,7 @@ def test_surplus_copy_stays_if_another_one_is_damaged(create_directories):
     for directory, index in itertools.product(directories, range(3)):
         directory.write_chunk(1, index, is_damaged=(directory, index) == (others[0], 1))
     settings = WorkerSettings(coordinator_urls=(), data_directory=tight.path, machine="m0")
-    resources = Resources(settings, HistoryStore(tight.path), None, None, TIMEOUT_S)
+    resources = Resources(settings, Replica(tight.path), None, None, TIMEOUT_S)
     copies = [SurplusCopy(1, index, [other.peer.address for other in others]) for index in (0, 1)]
     for epoch, expected in ((0, [True, True, True]), (1, [False, True, True])):
         delete_surplus(resources, DeleteSurplus(epoch, 1 << 62, copies))
@@ -123,7 +123,7 @@ def test_copies_of_later_saves_do_not_extend_the_timeout(create_directories):
 def test_ledger_goes_to_two_zones(create_directories):
     leaver, *others = create_directories("baab")
     for directory in (leaver, *others[:2]):
-        store = HistoryStore(directory.path)
+        store = Replica(directory.path)
         assert commit_entries(store, 1, LEDGER[:5])
         store.mark_published((1, 1))
     result = CopySender(leaver.path, None).confirm_copies([o.peer for o in others], TIMEOUT_S)
@@ -142,7 +142,7 @@ def test_renamed_peer_counts_once(create_directories):
 def test_chunks_whose_history_was_set_aside_are_not_released(create_directories):
     leaver, *others = create_directories([None] * 3)
     leaver.write_chunk(7, 0)
-    HistoryStore(leaver.path).set_aside_history()
+    Replica(leaver.path).rename_corrupt_history()
     result = CopySender(leaver.path, None).confirm_copies([o.peer for o in others], TIMEOUT_S)
     assert result.list_parts() == ["step 7 of the current run"]
 
@@ -171,18 +171,18 @@ def test_shutdown_succeeds_if_the_peers_exited_before_this_machine_listened(tmp_
 @pytest.mark.parametrize("epoch", [1, 2])
 def test_inactive_run_stays_apart_from_a_joiners_run_with_equal_settings(create_directories, epoch):
     leaver, *joiners = create_directories([None] * 3)
-    store = HistoryStore(leaver.path / "runs/unknown-00000000")
+    store = Replica(leaver.path / "runs/unknown-00000000")
     store.open_for_writing()
-    store.store_promise(Promise(epoch, "leader"))
+    store.store_promise(epoch, "leader")
     assert commit_entries(store, 1, LEDGER[:5], epoch)
     store.mark_published((epoch, 1))
     store.checkpoints.write_chunks(4, [build_chunk(4, 0)])
     promise = Promise(2, "next-leader", store.read_stored_record().settings_hash)
     for joiner in joiners:
-        HistoryStore(joiner.path).store_promise(promise)
+        Replica(joiner.path).store_promise(promise)
     result = CopySender(leaver.path, None).confirm_copies([j.peer for j in joiners], TIMEOUT_S)
     assert result.is_complete
     for joiner in joiners:
         joiner.store.delete_steps(10, {10})  # the retention of the next job
         assert list(joiner.path.rglob("*.chunks"))
-        assert HistoryStore(joiner.path).read_stored_record() is None
+        assert Replica(joiner.path).read_stored_record() is None

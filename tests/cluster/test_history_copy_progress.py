@@ -2,22 +2,22 @@
 
 from types import SimpleNamespace
 
-from exactring.cluster.protocol import CopyHistory, Promise
+from exactring.cluster.protocol import CopyHistory
+from exactring.cluster.replica import Replica
 from exactring.cluster.worker import watchdog
 from exactring.cluster.worker.resources import Resources
 from exactring.cluster.worker.state import history_copy
-from exactring.storage.directories.history import HistoryStore
 from tests.support.jobs import build_job
 from tests.support.ledgers import build_ledger
 from tests.support.records import build_history
 
 
 def test_storing_a_copied_ledger_counts_as_progress_of_the_disk(tmp_path, monkeypatch):
-    source, target, job = HistoryStore(tmp_path / "a"), HistoryStore(tmp_path / "b"), build_job()
+    source, target, job = Replica(tmp_path / "a"), Replica(tmp_path / "b"), build_job()
     for store in (source, target):
         store.open_for_writing()
     source.store_published(history := build_history(job, build_ledger(job)))
-    target.store_promise(Promise(history.record.epoch, "leader"))
+    target.store_promise(history.record.epoch, "leader")
     monkeypatch.setattr(history_copy, "_fetch_delta", lambda *_: source.read_delta(0, "", ()))
     monkeypatch.setattr(watchdog, "time", clock := SimpleNamespace(monotonic=lambda: 0.0))
     resources = Resources(None, target, None, None)

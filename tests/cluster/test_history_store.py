@@ -6,7 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from exactring.cluster.chunk_listing import ChunkListing
-from exactring.cluster.protocol import Promise, Start
+from exactring.cluster.replica import Replica
 from exactring.cluster.run_reader import DirectoryReader
 from exactring.job.hashes import hash_job
 from exactring.job.spec import Exclusion
@@ -15,7 +15,6 @@ from exactring.storage.checkpoints.manifest import hash_chunk_state, hash_manife
 from exactring.storage.commit_record import CheckpointId, MachineId, Retention
 from exactring.storage.directories import blobs, ledger_spool
 from exactring.storage.directories.blobs import DamagedHistoryError
-from exactring.storage.directories.history import HistoryStore
 from exactring.storage.directories.ledger_spool import LedgerSpool, encode_page
 from exactring.storage.ledger.entry import decode_entries
 from exactring.system import files
@@ -26,9 +25,9 @@ from tests.support.ledgers import build_ledger
 
 @pytest.fixture
 def store(tmp_path):
-    store = HistoryStore(tmp_path)
+    store = Replica(tmp_path)
     store.open_for_writing()
-    store.store_promise(Promise(1, "leader"))
+    store.store_promise(1, "leader")
     assert commit_entries(store, 1, LEDGER[:5])
     store.mark_published((1, 1))
     return store
@@ -42,9 +41,9 @@ def test_reader_sees_only_published_entries(store):
 
 @pytest.mark.parametrize(("published_step", "stored_step"), [(0, 0), (0, 3), (4, 4), (4, 8)])
 def test_head_is_the_last_published_entry(tmp_path, published_step, stored_step):
-    store = HistoryStore(tmp_path)
+    store = Replica(tmp_path)
     store.open_for_writing()
-    store.store_promise(Promise(1, "leader"))
+    store.store_promise(1, "leader")
     assert commit_entries(store, 1, LEDGER[: published_step + 1])
     store.mark_published((1, 1))
     assert commit_entries(store, 2, LEDGER[: stored_step + 1])
@@ -66,9 +65,9 @@ def test_reader_sees_only_the_published_job_revision(store, tmp_path):
 
 @pytest.fixture
 def non_voter(tmp_path):
-    store = HistoryStore(tmp_path / "non-voter")
+    store = Replica(tmp_path / "non-voter")
     store.open_for_writing()
-    store.store_promise(Promise(1, "leader"))
+    store.store_promise(1, "leader")
     return store
 
 
@@ -137,7 +136,7 @@ def test_non_voter_refuses_a_damaged_or_stale_copy(store, non_voter):
     assert not non_voter.store_delta(replace(delta, ledger=damaged_ledger), "leader")
     assert not non_voter.store_delta(store.read_delta(7, "", ()), "leader")
     assert not non_voter.store_delta(replace(delta, job=build_job(seed=8)), "leader")
-    non_voter.store_promise(Promise(2, "successor"))
+    non_voter.store_promise(2, "successor")
     assert not non_voter.store_delta(delta, "leader")
     assert non_voter.read_machine_state().record is None
 
@@ -192,9 +191,9 @@ def test_checkpoint_is_deleted_only_after_a_newer_one_is_complete(non_voter):
 
 
 def test_directory_without_its_voters_names_no_saved_step(tmp_path):
-    store = HistoryStore(tmp_path / "machines/machine-20")
+    store = Replica(tmp_path / "machines/machine-20")
     store.open_for_writing()
-    store.store_promise(Promise(1, "leader"))
+    store.store_promise(1, "leader")
     voters = tuple(MachineId(f"machine-{index}", f"disk-{index}") for index in range(15))
     assert commit_entries(store, 1, LEDGER[:5], members=voters)
     store.mark_published((1, 1))
@@ -206,7 +205,7 @@ def test_stale_or_unlinked_commits_are_refused(store):
     assert not commit_entries(store, 1, LEDGER[5:9])
     assert not commit_entries(store, 2, LEDGER[6:9])
     assert not commit_entries(store, 2, build_ledger(JOB, variant=1))
-    store.store_promise(Promise(2, "successor"))
+    store.store_promise(2, "successor")
     assert not commit_entries(store, 2, LEDGER[5:9])
 
 
@@ -235,7 +234,7 @@ def test_damaged_history_becomes_a_new_disk(store, tmp_path, pattern):
 
 def test_swapped_directory_is_noticed(store, tmp_path):
     shutil.rmtree(tmp_path / "history")
-    HistoryStore(tmp_path).open_for_writing()
+    Replica(tmp_path).open_for_writing()
     with pytest.raises(DamagedHistoryError):
         store.read_promise()
 
@@ -247,26 +246,25 @@ def test_a_state_is_reported_only_after_its_directory_is_synced(store, tmp_path,
     with monkeypatch.context() as patch:
         patch.setattr("exactring.system.files.sync_directory", fail_sync)
         with pytest.raises(OSError, match="not synced"):
-            store.store_promise(Promise(2, "successor"))
+            store.store_promise(2, "successor")
     synced_directories = []
     monkeypatch.setattr(
-        "exactring.storage.directories.history.sync_directory", synced_directories.append
+        "exactring.storage.directories.state_file.sync_directory", synced_directories.append
     )
-    for reader in (store, store, HistoryStore(tmp_path)):
+    for reader in (store, store, Replica(tmp_path)):
         assert reader.read_machine_state().promised_epoch == 2
     assert synced_directories == [tmp_path / "history"] * 2  # once for each process
 
 
 def test_only_the_first_worker_to_begin_a_generation_deletes_abandoned_saves(tmp_path):
-    store, content = HistoryStore(tmp_path), b"state"
+    store, content = Replica(tmp_path), b"state"
 
     def list_steps_after_start(generation, run_id="run"):
         for step in (10, 11, 12):
             store.checkpoints.write_chunks(
                 step, [ChunkState(0, hash_chunk_state(content), content)]
             )
-        start = Start(generation, b"", 0, "keep", [], last_recorded_step=10)
-        store.begin_generation(start, run_id, step=12)
+        store.begin_generation((run_id, generation), 12, None, last_recorded_step=10)
         return sorted(step for step, keys in store.checkpoints.list_states().items() if keys)
 
     assert list_steps_after_start(10) == [10, 12]

@@ -4,13 +4,14 @@ import shutil
 
 import pytest
 
-from exactring.storage.directories.history import HistoryStore
-from exactring.storage.directories.inactive_runs import describe_runs, finish_switch, request_switch
+from exactring.cluster.replica import Replica
+from exactring.storage.directories.run_switch import finish_switch, request_switch
+from exactring.storage.directories.stored_runs import describe_runs
 from tests.support.cluster.restored_disk import publish_record
 
 
 def is_restored(directory):
-    return HistoryStore(directory).read_machine_state().is_restored
+    return Replica(directory).read_machine_state().is_restored
 
 
 def copy_changed_files(source, target):
@@ -49,17 +50,15 @@ def test_switch_of_runs_is_no_restore(tmp_path):
     publish_record(tmp_path, 1, "ab")
     for _ in range(2):
         name = next((run.name for run in describe_runs(tmp_path).inactive), None)
-        request_switch(tmp_path, HistoryStore(tmp_path).open_for_writing(), name)
+        request_switch(tmp_path, Replica(tmp_path).open_for_writing(), name)
         finish_switch(tmp_path)
-    assert HistoryStore(tmp_path).read_published_record() and not is_restored(tmp_path)
+    assert Replica(tmp_path).read_published_record() and not is_restored(tmp_path)
 
 
 def test_history_from_a_peer_leaves_a_disk_restored(tmp_path):
     publish_record(tmp_path / "peer", 1, "ab")
     ignore_markers = shutil.ignore_patterns("*.marker")
-    store = HistoryStore(
-        shutil.copytree(tmp_path / "peer", tmp_path / "data", ignore=ignore_markers)
-    )
+    store = Replica(shutil.copytree(tmp_path / "peer", tmp_path / "data", ignore=ignore_markers))
     publish_record(tmp_path / "peer", 2, "ab")
-    assert store.store_delta(HistoryStore(tmp_path / "peer").read_delta(0, "", ()), "leader")
+    assert store.store_delta(Replica(tmp_path / "peer").read_delta(0, "", ()), "leader")
     assert is_restored(tmp_path / "data")

@@ -14,6 +14,7 @@ from exactring.cluster.control.commit.revisions import cache_exclusion_hashes, c
 from exactring.cluster.control.context import Context
 from exactring.cluster.control.events import Resign, Term, Tick
 from exactring.cluster.control.leader import Leader
+from exactring.cluster.replica import Replica
 from exactring.cluster.run_checks import check_run_settings
 from exactring.cluster.settings import Origin, RunSettings
 from exactring.datasets.lineage_revisions import merge_lineages
@@ -31,7 +32,6 @@ from exactring.storage.commit_record import (
     LostHead,
     hash_content,
 )
-from exactring.storage.directories.history import HistoryStore
 from tests.support.jobs import build_job
 from tests.support.ledgers import build_ledger
 from tests.support.lineages import encode_lineage
@@ -171,10 +171,10 @@ def test_leader_with_an_unpublished_edit_waits_longer_for_the_machines(job, expe
 
 
 def test_copy_of_a_history_includes_its_lineage(tmp_path):
-    lineage, stores = encode_lineage([1]), [HistoryStore(tmp_path / name) for name in "ab"]
+    lineage, stores = encode_lineage([1]), [Replica(tmp_path / name) for name in "ab"]
     for store in stores:
         store.open_for_writing()
-        store.store_promise(protocol.Promise(1, "leader"))
+        store.store_promise(1, "leader")
     stores[0].revision_files.store_files([lineage])
     stores[0].store_published(build_history([JOB], 4, lineage_hash=hash_content(lineage)))
     assert stores[1].store_delta(stores[0].read_delta(0, "", ()), "leader")
@@ -211,7 +211,7 @@ def test_voter_receives_a_file_in_parts_and_again_after_damage(tmp_path, part_co
     content = random.Random(1).randbytes(int(part_count * protocol.FILE_PART_BYTES))
     files = {(file_hash := hash_content(content)): content}
     for _ in range(2):
-        store = HistoryStore(tmp_path)
+        store = Replica(tmp_path)
         store.open_for_writing()
         for _ in range(int(part_count) + 1):
             store.store_file_part(build_store_request(store.read_machine_state(), files))

@@ -5,7 +5,8 @@ from types import SimpleNamespace
 import pytest
 
 from exactring.cluster.control.membership.foreign_runs import ForeignRuns
-from exactring.cluster.protocol import DeletedRun, MachineRuns, StoredRun
+from exactring.storage.directories.machine_record import DeletedRun
+from exactring.storage.directories.run_descriptions import MachineRuns, StoredRun
 from tests.support.jobs import build_job
 
 HASH = "0" * 64

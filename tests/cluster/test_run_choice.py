@@ -10,12 +10,12 @@ from exactring.cluster.control.commit.discovery import Discovery
 from exactring.cluster.control.context import Context
 from exactring.cluster.control.events import Resign, Send, Term
 from exactring.cluster.control.roster import Roster
+from exactring.cluster.replica import Replica
 from exactring.cluster.settings import RunOptions, RunSettings
 from exactring.job.layout import Layout
 from exactring.job.spec import Exclusion
 from exactring.storage.commit_record import MachineId
-from exactring.storage.directories import inactive_runs
-from exactring.storage.directories.history import HistoryStore
+from exactring.storage.directories import run_deletion, run_switch, stored_runs
 from tests.support.jobs import build_job
 from tests.support.ledgers import build_ledger
 from tests.support.records import build_history
@@ -46,7 +46,7 @@ class Cluster:
 
     def connect_machine(self, name):
         hello = protocol.Hello(
-            machine=MachineId(name, HistoryStore(self.directory / name).open_for_writing()),
+            machine=MachineId(name, Replica(self.directory / name).open_for_writing()),
             worker_index=0,
             machine_worker_count=1,
             host=name,
@@ -61,14 +61,14 @@ class Cluster:
     def report_state(self, name):
         """Connect the machine, answer its Probe, and perform a requested switch."""
         machine, path = self.connect_machine(name), self.directory / name
-        state = HistoryStore(path).read_machine_state()
+        state = Replica(path).read_machine_state()
         self.roster.receive_state(machine, state)
         self.context.actions.clear()
-        self.discovery.check_state(machine, replace(state, runs=inactive_runs.describe_runs(path)))
+        self.discovery.check_state(machine, replace(state, runs=stored_runs.describe_runs(path)))
         for action in self.context.actions:
             if isinstance(action, Send) and isinstance(action.message, protocol.SwitchRun):
-                inactive_runs.request_switch(path, machine.id.disk_id, action.message.name)
-                inactive_runs.finish_switch(path)
+                run_switch.request_switch(path, machine.id.disk_id, action.message.name)
+                run_switch.finish_switch(path)
 
     def discover_run(self, names, duration_s=0.5):
         """Return the id of the head's run at duration_s after the reports of names, or None."""
@@ -88,7 +88,7 @@ class Cluster:
 
 def store_run(directory, run_id, job=JOB, step=10, is_current=False, **fields):
     path = directory if is_current else directory / f"runs/{run_id}-00000000"
-    store, history = HistoryStore(path), build_history(job, build_ledger(job)[: step + 1])
+    store, history = Replica(path), build_history(job, build_ledger(job)[: step + 1])
     members = (MachineId(directory.name, store.open_for_writing()),)
     record = replace(history.record, run_id=run_id, members=members, stopped_at_unix_s=1.0)
     store.store_published(replace(history, record=replace(record, **fields)))
@@ -167,34 +167,34 @@ def test_current_run_stays_unless_only_a_finished_run_has_the_revision(
         ({"step": 5}, None, SECOND_ID),
         ({"step": 6}, None, FIRST_ID),
         ({"step": 3, "resumed_run_id": "resumed"}, None, FIRST_ID),
-        ({"step": 5}, inactive_runs.mark_run_ended, FIRST_ID),
-        ({"step": 5}, inactive_runs.mark_run_resumed, FIRST_ID),
+        ({"step": 5}, stored_runs.mark_run_ended, FIRST_ID),
+        ({"step": 5}, stored_runs.mark_run_resumed, FIRST_ID),
     ],
 )
 def test_received_copy_of_a_deleted_run_yields_unless_it_was_continued(
     tmp_path, fields, write_mark, expected
 ):
     store_run(directory := tmp_path / "a", FIRST_ID, step=5, exported_step=5)
-    inactive_runs.free_exported_runs(directory, None)
+    run_deletion.free_exported_runs(directory, None)
     store_run(directory, SECOND_ID, step=8)
     path = store_run(directory, FIRST_ID, **fields)
     if write_mark:
         write_mark(path)
     Cluster(tmp_path).report_state("a")
-    assert inactive_runs.describe_runs(directory).current.run_id == expected
+    assert stored_runs.describe_runs(directory).current.run_id == expected
 
 
 def test_return_to_a_deleted_run_does_not_edit_the_next_job(tmp_path):
     for name in "ab":
         store_run(tmp_path / name, FIRST_ID, EDITED_JOB, exported_step=10)
-        inactive_runs.free_exported_runs(tmp_path / name, None)
+        run_deletion.free_exported_runs(tmp_path / name, None)
         store_run(tmp_path / name, SECOND_ID, JOB, 5, is_current=True)
     assert Cluster(tmp_path, EDITED_JOB).discover_run("abab") == "leader"
 
 
 def test_copy_from_before_an_edit_is_not_the_next_job_of_its_deleted_run(tmp_path):
     store_run(directory := tmp_path / "a", FIRST_ID, EDITED_JOB, exported_step=10)
-    inactive_runs.free_exported_runs(directory, None)
+    run_deletion.free_exported_runs(directory, None)
     store_run(directory, FIRST_ID, JOB, 5)
     cluster = Cluster(tmp_path, EDITED_JOB)
     cluster.discover_run("aa")

@@ -15,7 +15,7 @@ from exactring.cluster.protocol import Peer, Peers
 from exactring.errors import IncompleteCopyError
 from exactring.storage.commit_record import MachineId
 from exactring.storage.directories.history import HistoryStore
-from exactring.storage.directories.inactive_runs import finish_switch, request_switch
+from exactring.storage.directories.run_switch import finish_switch, request_switch
 from tests.support.cluster.handover_copies import DataDirectory
 
 

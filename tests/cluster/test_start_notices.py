@@ -16,12 +16,12 @@ from exactring.cluster.machine.handover.peer_client import PeerClient
 from exactring.cluster.machine.handover.votes import VoteSender
 from exactring.cluster.machine.peer_registry import read_peers, write_peers
 from exactring.cluster.protocol import Commit, Peer, Peers
+from exactring.cluster.replica import Replica
 from exactring.cluster.settings import WorkerSettings
 from exactring.cluster.worker.leader.departure import Departure
 from exactring.cluster.worker.resources import Resources
 from exactring.storage.commit_record import MachineId
-from exactring.storage.directories.history import HistoryStore
-from exactring.storage.directories.inactive_runs import list_run_directories
+from exactring.storage.directories.run_paths import list_run_directories
 from tests.support.cluster.handover_copies import TIMEOUT_S, build_chunk
 from tests.support.cluster.history_store import LEDGER, commit_entries
 from tests.support.cluster.vote_transfers import create_cluster, read_states  # noqa: F401
@@ -40,7 +40,7 @@ def start_worker(machine, url):
     training = SimpleNamespace(
         endpoint=endpoint, peer_registry=machine.peer_registry, copy_receiver=machine.receiver
     )
-    departure = Departure(Resources(settings, HistoryStore(path), None, None), training)
+    departure = Departure(Resources(settings, Replica(path), None, None), training)
     wait_for_thread(departure._notice_thread)
     return departure
 
@@ -81,7 +81,7 @@ def test_vote_returns_at_the_start_notice_of_its_voter(cluster):
 def test_retired_peers_do_not_prevent_a_shutdown(cluster):
     machine, other = cluster.machines[:2]
     machine.write_chunk(1, 0)
-    store = HistoryStore(machine.path)
+    store = Replica(machine.path)
     assert commit_entries(store, 1, LEDGER[:2])
     record = replace(store.read_stored_record(), sequence=2, retired_disk_ids=("x", "y"))
     store.store_commit(Commit(record, "leader", None, []), [])

@@ -6,10 +6,10 @@ import os
 import pytest
 
 from exactring.cluster.launch.supervisor import lock_data_directory
-from exactring.cluster.protocol import Promise
-from exactring.storage.directories import inactive_runs
-from exactring.storage.directories.history import HistoryStore
-from exactring.storage.directories.inactive_runs import describe_runs, finish_switch, request_switch
+from exactring.cluster.replica import Replica
+from exactring.storage.directories import run_deletion, run_switch
+from exactring.storage.directories.run_switch import finish_switch, request_switch
+from exactring.storage.directories.stored_runs import describe_runs
 from tests.support.cluster.history_store import LEDGER, commit_entries
 
 CHUNK_FILE = "checkpoints/step-000000001/all.chunks"
@@ -17,13 +17,13 @@ CHUNK_FILE = "checkpoints/step-000000001/all.chunks"
 
 @pytest.fixture(autouse=True)
 def treat_runs_as_exported(monkeypatch):
-    monkeypatch.setattr(inactive_runs, "is_run_exported", lambda path: (path / "history").exists())
+    monkeypatch.setattr(run_deletion, "is_run_exported", lambda path: (path / "history").exists())
 
 
 def create_run(directory, letter):
-    store = HistoryStore(directory)
+    store = Replica(directory)
     store.open_for_writing()
-    store.store_promise(Promise(1, "leader", letter * 64))
+    store.store_promise(1, "leader", letter * 64)
     write_file(directory / CHUNK_FILE, letter)
 
 
@@ -34,7 +34,7 @@ def write_file(path, text):
 
 def switch_run(directory, next_letter=""):
     names = {run.settings_hash[0]: run.name for run in describe_runs(directory).inactive}
-    request_switch(directory, HistoryStore(directory).read_disk_id(), names.get(next_letter))
+    request_switch(directory, Replica(directory).read_disk_id(), names.get(next_letter))
     finish_switch(directory)
 
 
@@ -92,10 +92,10 @@ def test_publications_and_restarts_delete_no_file_of_the_user(tmp_path, name):
     paths = [tmp_path / parent / name for parent in parents]
     for path in paths:
         write_file(path, "weights")
-    store = HistoryStore(tmp_path)
+    store = Replica(tmp_path)
     assert commit_entries(store, 1, LEDGER[:5])
     store.mark_published((1, 1))
-    store.checkpoints.delete_lone_manifests(3, ())
+    store.checkpoints.delete_orphan_manifests(3, ())
     store.checkpoints.delete_steps(3, ())
     lock_data_directory(tmp_path).close()
     assert not (tmp_path / CHUNK_FILE).exists()
@@ -113,7 +113,7 @@ def test_disk_with_room_only_for_the_request_switches(tmp_path, monkeypatch, nex
             raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
         path.mkdir(parents=True, exist_ok=True)
 
-    monkeypatch.setattr(inactive_runs, "create_directory", create_directory)
+    monkeypatch.setattr(run_switch, "create_directory", create_directory)
     switch_run(tmp_path, next_letter)
     assert "".join(path.read_text() for path in tmp_path.rglob("*.chunks")) == next_letter
     assert (tmp_path / CHUNK_FILE).exists() == bool(next_letter)

@@ -11,9 +11,10 @@ from msgspec.structs import replace
 from exactring.cluster.consensus import quorum
 from exactring.cluster.machine.handover.sender import CopySender
 from exactring.cluster.protocol import Commit
-from exactring.storage.directories import history
-from exactring.storage.directories.history import HistoryStore
-from exactring.storage.directories.inactive_runs import describe_runs, list_run_directories
+from exactring.cluster.replica import Replica
+from exactring.storage.directories import state_file
+from exactring.storage.directories.run_paths import list_run_directories
+from exactring.storage.directories.stored_runs import describe_runs
 from tests.support.cluster.handover_copies import TIMEOUT_S, build_chunk
 from tests.support.cluster.history_store import LEDGER, commit_entries
 from tests.support.cluster.vote_transfers import create_cluster as create_cluster
@@ -83,14 +84,14 @@ def test_every_receiver_of_a_chunk_knows_its_run(create_cluster):
 
 
 def test_full_disk_keeps_its_vote_and_hands_over_its_data(create_cluster, monkeypatch):
-    cluster, write_durably = create_cluster([None] * 4, 2), history.write_durably
+    cluster, write_durably = create_cluster([None] * 4, 2), state_file.write_durably
 
     def write_or_fail(path, content):
         if path.is_relative_to(cluster.machines[0].path):
             raise OSError(errno.ENOSPC, "No space left on device")
         write_durably(path, content)
 
-    monkeypatch.setattr(history, "write_durably", write_or_fail)
+    monkeypatch.setattr(state_file, "write_durably", write_or_fail)
     cluster.hand_over(cluster.machines[:1], cluster.machines[2:])
     assert len(read_states(cluster.machines[2:])) == 2
     assert cluster.count_votes() == {"m0": 1, "m1": 1}
@@ -119,7 +120,7 @@ def test_copy_of_a_received_vote_counts_as_restored(create_cluster, tmp_path):
     cluster.hand_over(cluster.machines[:2], cluster.machines[2:])
     [path] = list_run_directories(cluster.machines[2].path)
     copy = shutil.copytree(path, tmp_path / "copy", ignore=shutil.ignore_patterns("*.marker"))
-    assert [HistoryStore(p).read_machine_state().is_restored for p in (path, copy)] == [False, True]
+    assert [Replica(p).read_machine_state().is_restored for p in (path, copy)] == [False, True]
 
 
 def test_retired_disks_receive_nothing(create_cluster):
@@ -152,7 +153,7 @@ def test_chunks_of_a_run_with_a_damaged_state_go_to_machines_with_its_history(
     next(leaver.path.glob("runs/*/history/state.json")).write_text("damaged")
     for other in other_stores:
         stored = other.read_history(is_published=True)
-        other.set_aside_history()
+        other.rename_corrupt_history()
         other.store_published(replace(stored, record=replace(stored.record, run_id="a" * 16)))
     (leaver.path / "runs/unknown-00000000").rename(leaver.path / f"runs/{'a' * 16}-00000000")
     result = CopySender(leaver.path, None).confirm_copies([m.peer for m in staying], TIMEOUT_S)

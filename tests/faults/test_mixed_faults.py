@@ -10,6 +10,7 @@ from dataclasses import replace
 import pytest
 
 from exactring.step.dense.waves import MIN_FORWARD_WAVE_PRODUCT_COUNT
+from exactring.storage.directories.machine_record import read_machine_record
 from tests.faults import faults
 from tests.faults.bit_flips import flip_resident_bit
 from tests.faults.cluster import Cluster
@@ -237,7 +238,7 @@ def test_other_faults_interrupt_handovers(create_scenario, seed):
     for _ in range(HANDOVER_COUNT):
         machines = list_running_machines(cluster)
         joined = [
-            name for name in machines if (cluster.get_directory(name) / "generation").exists()
+            name for name in machines if read_machine_record(cluster.get_directory(name)).generation
         ]
         leaving = generator.sample(joined, min(len(joined) - 2, generator.randint(1, 4)))
         staying = [machine for machine in joined if machine not in leaving]

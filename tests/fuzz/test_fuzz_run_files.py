@@ -7,6 +7,7 @@ import shutil
 import msgspec
 import pytest
 
+from exactring.cluster.replica import Replica
 from exactring.cluster.store.backend import StoreError
 from exactring.cluster.store.election import RECORD_KEY, ControlStore, Lease
 from exactring.cluster.store.sqlite import SqliteBackend
@@ -15,7 +16,6 @@ from exactring.storage.checkpoints.chunk_file import ChunkState, read_chunk, rea
 from exactring.storage.checkpoints.manifest import hash_chunk_state, hash_manifest
 from exactring.storage.checkpoints.store import CheckpointStore
 from exactring.storage.commit_record import CheckpointId, CommitRecord, History
-from exactring.storage.directories.history import HistoryStore
 from exactring.storage.directories.run_directory import ClusterInfo, read_cluster_info
 from exactring.storage.ledger.entry import decode_entries, encode_entries, find_broken_link
 from exactring.system.decoding import DECODE_ERRORS
@@ -68,7 +68,7 @@ def test_a_damaged_history_is_intact_or_gets_a_new_disk_id(fuzzer, tmp_path, mon
         recent_saves=(CheckpointId(JOB.steps, hash_manifest(MANIFEST)),),
     )
     history = History(record, JOB, LEDGER, {hash_manifest(MANIFEST): MANIFEST})
-    store = HistoryStore(tmp_path)
+    store = Replica(tmp_path)
     disk_id = store.open_for_writing()
     store.store_published(history)
     paths = sorted(tmp_path.glob("history/*"))
@@ -78,7 +78,7 @@ def test_a_damaged_history_is_intact_or_gets_a_new_disk_id(fuzzer, tmp_path, mon
             path = random.choice(paths)
             mutate = mutate_json if path.suffix == ".json" else mutate_bytes
             path.write_bytes(mutate(random, path.read_bytes()))
-            store = HistoryStore(tmp_path)
+            store = Replica(tmp_path)
             actual = store.read_history(is_published=True)
             is_intact = store.open_for_writing() == disk_id
             assert actual == (history if is_intact else None)

@@ -3,7 +3,8 @@
 import pytest
 from msgspec.structs import replace
 
-from exactring.cluster.protocol import DeletedRun, MachineRuns
+from exactring.storage.directories.machine_record import DeletedRun
+from exactring.storage.directories.run_descriptions import MachineRuns
 from tests.simulation.disk import Disk
 from tests.simulation.scaling import kill_machines
 from tests.support.simulation.correlated_faults import run_until_step

@@ -9,6 +9,7 @@ from msgspec import Meta, Struct
 from exactring.cluster.settings import ArchiveSchedule
 from exactring.job.spec import Job, RowMap
 from exactring.step.collective.plan import Collective
+from exactring.storage.commit_defects import CommitDefect
 from exactring.storage.commit_record import (
     CommitRecord,
     Failure,
@@ -19,6 +20,8 @@ from exactring.storage.commit_record import (
     Shard,
     VoteTransfer,
 )
+from exactring.storage.directories.machine_record import Peer as Peer
+from exactring.storage.directories.run_descriptions import MachineRuns
 from exactring.storage.ledger.entry import LedgerEntry
 
 PROTOCOL_VERSION = 6  # it covers the ring's frames too
@@ -108,38 +111,6 @@ class ReadManifests(Message, frozen=True):
     """Answered by MachineState, with those of the manifests that the machine has."""
 
     hashes: tuple[Hash, ...]
-
-
-class CommitDefect(Struct, frozen=True):
-    """Why the parts of a Commit contradict each other or the machine's history."""
-
-    reason: str
-    step: Natural = 0  # at which the hash chain is broken
-
-
-class StoredRun(Struct, frozen=True):
-    name: str  # of its directory
-    settings_hash: Hash
-    run_id: str | None  # None until it has a record
-    has_ended: bool  # it finished, failed or was stopped
-    finished_job_hashes: tuple[Hash, ...] = ()  # its revisions, if it has reached its last step
-    job_hashes: tuple[Hash, ...] = ()  # the revisions of its stored record
-    is_deleted_copy: bool = False  # received after this machine deleted it, and not continued
-
-
-class DeletedRun(Struct, frozen=True, order=True):
-    """The last published step of an exported run."""
-
-    step: Natural
-    chain_hash: Hash
-    job_hash: Hash
-    finished_job_hashes: tuple[Hash, ...] = ()  # as in StoredRun
-
-
-class MachineRuns(Struct, frozen=True):
-    current: StoredRun | None = None
-    inactive: tuple[StoredRun, ...] = ()
-    deleted: dict[str, DeletedRun] = {}  # by run id
 
 
 class MachineState(Message, frozen=True, kw_only=True):
@@ -386,12 +357,6 @@ class UploadChunks(Message, frozen=True):
 
 class EndUpload(Message, frozen=True):
     """Abandon what is left of the last UploadChunks."""
-
-
-class Peer(Struct, frozen=True, array_like=True):
-    machine: MachineId
-    address: tuple[str, int]
-    zone: str | None
 
 
 class Peers(Message, frozen=True):

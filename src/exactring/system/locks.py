@@ -81,6 +81,20 @@ def is_file_locked(path: Path) -> bool:
     return False
 
 
+def open_lock_file(path: Path) -> BinaryIO:
+    """Create path, and open it for both kinds of lock: on NFSv4, a shared one needs read access."""
+    open_output(path, "ab").close()
+    return path.open("r+b")
+
+
+@contextmanager
+def wait_for_shared_lock(path: Path) -> Iterator[None]:
+    """Hold a shared lock on path, which must exist. It needs no write access."""
+    with path.open("rb") as file:
+        fcntl.flock(file, fcntl.LOCK_SH)
+        yield
+
+
 @contextmanager
 def wait_for_lock(path: Path) -> Iterator[None]:
     """Hold an exclusive lock on path, waiting for other threads and processes."""

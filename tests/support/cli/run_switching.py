@@ -7,9 +7,9 @@ import pytest
 from msgspec.structs import replace
 
 from exactring import api
-from exactring.cluster.protocol import Commit, Promise
-from exactring.storage.directories.history import HistoryStore
-from exactring.storage.directories.inactive_runs import finish_switch, request_switch
+from exactring.cluster.protocol import Commit
+from exactring.cluster.replica import Replica
+from exactring.storage.directories.run_switch import finish_switch, request_switch
 from tests.support.cluster.history_store import JOB, LEDGER, MANIFEST, commit_entries
 from tests.support.commands import (
     start_command,
@@ -22,9 +22,9 @@ TIMEOUT_S = 120
 
 
 def store_exported_run(directory):
-    store = HistoryStore(directory)
+    store = Replica(directory)
     disk_id = store.open_for_writing()
-    store.store_promise(Promise(1, "leader"))
+    store.store_promise(1, "leader")
     assert commit_entries(store, 1, LEDGER[:3])
     record = replace(store.read_stored_record(), sequence=2, exported_step=2, stopped_at_unix_s=1.0)
     store.store_commit(Commit(record, "leader", JOB, [MANIFEST]), [])
@@ -35,7 +35,7 @@ def store_exported_run(directory):
 
 def switch_twice(directory):
     for _ in range(2):
-        request_switch(directory, HistoryStore(directory).open_for_writing(), None)
+        request_switch(directory, Replica(directory).open_for_writing(), None)
         finish_switch(directory)
 
 

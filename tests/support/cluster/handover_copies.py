@@ -8,11 +8,11 @@ from exactring.cluster.machine.handover.receiver import CopyReceiver
 from exactring.cluster.machine.peer_registry import PeerRegistry
 from exactring.cluster.network.chunk_transfer import DiskRequest, receive_request, send_chunks
 from exactring.cluster.network.handover_messages import PeerNotice
-from exactring.cluster.protocol import Peer, Promise
+from exactring.cluster.protocol import Peer
+from exactring.cluster.replica import Replica
 from exactring.storage.checkpoints.chunk_file import ChunkState
 from exactring.storage.checkpoints.manifest import hash_chunk_state
 from exactring.storage.commit_record import MachineId
-from exactring.storage.directories.history import HistoryStore
 from exactring.transport.endpoint import Endpoint
 
 TIMEOUT_S = 60.0
@@ -25,9 +25,9 @@ def build_chunk(step, index):
 
 class DataDirectory:
     def __init__(self, path, zone, stack):
-        self.path, history = path, HistoryStore(path)
+        self.path, history = path, Replica(path)
         self.store, disk_id = history.checkpoints, history.open_for_writing()
-        history.store_promise(Promise(1, "leader", "0" * 64))
+        history.store_promise(1, "leader", "0" * 64)
         self.receiver, self.peer_registry = CopyReceiver(path, disk_id), PeerRegistry(path, None)
         endpoint = stack.enter_context(closing(Endpoint("127.0.0.1", 0, None, self._serve_request)))
         self.peer = Peer(MachineId(path.name, disk_id), ("127.0.0.1", endpoint.port), zone)

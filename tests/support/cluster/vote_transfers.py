@@ -9,10 +9,9 @@ from exactring.cluster.consensus.vote_transfers import list_holders
 from exactring.cluster.machine.handover.peer_client import PeerClient
 from exactring.cluster.machine.handover.sender import CopySender
 from exactring.cluster.machine.handover.votes import balance_votes
-from exactring.cluster.protocol import Promise
+from exactring.cluster.replica import Replica
 from exactring.storage.commit_record import MachineId
-from exactring.storage.directories.history import HistoryStore
-from exactring.storage.directories.inactive_runs import list_run_directories
+from exactring.storage.directories.run_paths import list_run_directories
 from tests.support.cluster.handover_copies import TIMEOUT_S, DataDirectory
 from tests.support.cluster.history_store import LEDGER, commit_entries
 
@@ -23,11 +22,11 @@ class Cluster:
     def __init__(self, path, stack, zones, voter_count):
         self.machines = [DataDirectory(path / f"m{i}", zone, stack) for i, zone in enumerate(zones)]
         voters = self.machines[:voter_count]
-        self.stores = [HistoryStore(item.path / "runs/unknown-00000000") for item in voters]
+        self.stores = [Replica(item.path / "runs/unknown-00000000") for item in voters]
         names, disk_ids = (m.path.name for m in voters), (s.open_for_writing() for s in self.stores)
         self.members = tuple(map(MachineId, names, disk_ids))
         for store in self.stores:
-            store.store_promise(Promise(1, "leader"))
+            store.store_promise(1, "leader")
             assert commit_entries(store, 1, LEDGER[:5], members=self.members)
             store.mark_published((1, 1))
 
@@ -54,5 +53,5 @@ def create_cluster(tmp_path):
 
 
 def read_states(machines):
-    stores = {m.path.name: HistoryStore(p) for m in machines for p in list_run_directories(m.path)}
+    stores = {m.path.name: Replica(p) for m in machines for p in list_run_directories(m.path)}
     return {MachineId(name, s.read_disk_id()): s.read_machine_state() for name, s in stores.items()}

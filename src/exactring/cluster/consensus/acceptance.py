@@ -2,10 +2,10 @@
 
 from collections.abc import Sequence
 
-from exactring.cluster.protocol import Commit, CommitDefect, MachineState
-from exactring.job.hashes import hash_job
+from exactring.cluster.protocol import Commit, MachineState
+from exactring.storage.commit_defects import CommitDefect, find_content_defect
 from exactring.storage.commit_record import CommitRecord, find_first_missing_step
-from exactring.storage.ledger.entry import LedgerEntry, compute_chain_hash, find_broken_link
+from exactring.storage.ledger.entry import LedgerEntry, compute_chain_hash
 
 
 def accepts_commit(state: MachineState, commit: Commit, entries: Sequence[LedgerEntry]) -> bool:
@@ -34,18 +34,7 @@ def find_commit_defect(
     """Return what no leader with intact memory sends to the holder of stored, if anything."""
     if stored and (field_name := _find_changed_field(stored, commit.record)):
         return CommitDefect(f"the record's {field_name} does not continue the stored record")
-    return find_content_defect(stored, commit, entries)
-
-
-def find_content_defect(
-    stored: CommitRecord | None, commit: Commit, entries: Sequence[LedgerEntry]
-) -> CommitDefect | None:
-    """Check the job and the entries against their hashes."""
-    if commit.job is not None and hash_job(commit.job) != commit.record.job_hashes[-1]:
-        return CommitDefect("the job does not match the record's job hash")
-    if entries and (step := _find_broken_step(stored, entries)) is not None:
-        return CommitDefect(f"the hash chain is broken at step {step}", step)
-    return None
+    return find_content_defect(stored, commit.record, commit.job, entries)
 
 
 def _find_changed_field(stored: CommitRecord, record: CommitRecord) -> str | None:
@@ -59,12 +48,3 @@ def _find_changed_field(stored: CommitRecord, record: CommitRecord) -> str | Non
         "archives": set(record.archives).issuperset(stored.archives),
     }
     return next((name for name, is_valid in is_continued.items() if not is_valid), None)
-
-
-def _find_broken_step(stored: CommitRecord | None, entries: Sequence[LedgerEntry]) -> int | None:
-    first = next(later := iter(entries))
-    previous_hashes = {0: ""} | ({stored.step + 1: stored.chain_hash} if stored else {})
-    previous_hash = previous_hashes.get(first.step)
-    if previous_hash is not None and first.chain_hash != compute_chain_hash(previous_hash, first):
-        return first.step
-    return find_broken_link(first, later)

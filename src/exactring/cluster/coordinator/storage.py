@@ -101,7 +101,7 @@ class CoordinatorStorage:
         await self._write_value(term_id, COMMANDS_KEY, encode_value(commands))
 
     async def open_mirror(self, checks_chain: bool = False) -> History | None:
-        """Return None for an unusable mirror. The next record sets it aside."""
+        """Return None for an unusable mirror. The next record renames it."""
 
         def open_and_read() -> History | None:
             self._lock.refresh()
@@ -153,7 +153,7 @@ class CoordinatorStorage:
 
         def write_mirror() -> None:
             if self._is_mirror_damaged:
-                self._mirror.set_aside_history()
+                self._mirror.rename_corrupt_history()
                 self._is_mirror_damaged = False
             self._mirror.store_published(history)
             failpoints.hit("coordinator.after_record")

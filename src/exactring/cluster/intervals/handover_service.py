@@ -18,6 +18,7 @@ from exactring.cluster.intervals.messages import PeerReply, PeerReport
 from exactring.cluster.machine.handover.final_attempts import RETRY_INTERVAL_S, finish_handover
 from exactring.cluster.network.credentials import load_tls_contexts
 from exactring.cluster.processes import HANDED_OVER_EXIT_CODE, UNRELEASED_EXIT_CODE, Child
+from exactring.cluster.replica import Replica
 from exactring.cluster.settings import WorkerSettings
 from exactring.cluster.worker.engine import delete_caches
 from exactring.cluster.worker.leader.departure import Departure
@@ -26,8 +27,7 @@ from exactring.cluster.worker.training_thread import TrainingThread
 from exactring.errors import ExactringError, IncompleteCopyError
 from exactring.kernels.threads import ThreadPool
 from exactring.storage.commit_record import MachineId
-from exactring.storage.directories.history import HistoryStore
-from exactring.storage.directories.inactive_runs import enter_directory
+from exactring.storage.directories.run_switch import enter_directory
 
 PEER_REPORT_TIMEOUT_S = 2.0
 
@@ -63,7 +63,7 @@ class _ServiceProcess:
         directory = settings.data_directory
         self._settings, self.tls = settings, load_tls_contexts(settings.credentials)
         self._directory_lock = enter_directory(directory, partial(delete_caches, directory))
-        history = HistoryStore(directory)
+        history = Replica(directory)
         machine = MachineId(settings.machine, history.open_for_writing())
         resources = Resources(settings, history, self.tls, ThreadPool(1))
         training = TrainingThread(resources)  # for its endpoint

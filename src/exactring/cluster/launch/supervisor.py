@@ -40,8 +40,8 @@ from exactring.errors import ExactringError, InputError
 from exactring.object_store import RequestRefusedError, StoreUnavailableError
 from exactring.object_store.transient_errors import reclassify_disk_faults
 from exactring.storage.directories.history import HistoryStore
-from exactring.storage.directories.inactive_runs import is_switch_requested
 from exactring.storage.directories.run_directory import COORDINATOR_DIRECTORY, MACHINES_DIRECTORY
+from exactring.storage.directories.run_switch import is_switch_requested
 from exactring.system.files import TEMPORARY_SUFFIX
 from exactring.system.locks import LOCK_TIMEOUT_S, DirectoryLock
 

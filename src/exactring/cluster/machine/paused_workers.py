@@ -8,7 +8,7 @@ import time
 from collections.abc import Callable
 from pathlib import Path
 
-from exactring.storage.directories.inactive_runs import is_switch_requested
+from exactring.storage.directories.run_switch import is_switch_requested
 
 _PAUSED_STATES = b"T", b"t"  # by a signal, and by a debugger. A wait for a slow disk is "D".
 

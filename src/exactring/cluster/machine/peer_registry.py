@@ -12,8 +12,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
 
-import msgspec
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 from exactring.cluster.control.membership.peer_lists import MIN_PEER_COUNT
 from exactring.cluster.machine.handover.held_runs import has_disk_id
@@ -21,14 +20,16 @@ from exactring.cluster.machine.handover.peer_client import PeerClient, send_valu
 from exactring.cluster.network.handover_messages import PeerNotice
 from exactring.cluster.protocol import Peer, Peers
 from exactring.cluster.settings import DEFAULT_FAILURE_TIMEOUT_S
-from exactring.system.decoding import DECODE_ERRORS
-from exactring.system.files import write_durably
-from exactring.system.locks import wait_for_lock
+from exactring.storage.directories.machine_record import (
+    MachineRecord,
+    PeerList,
+    read_machine_record,
+    update_machine_record,
+)
 from exactring.transport.connection import Connection
 from exactring.transport.endpoint import TlsContexts
 
 MAX_PARALLEL_NOTICES = 64  # so that silent peers delay no other
-_PEERS_FILE, _LOCK_FILE = "peers.json", "peers.lock"
 # One byte for each peer, at the hash of its name. The supervisor shares it with its forks. Unlike a
 # file it works on a full disk, and it lapses when the machine stops, and so may miss a notice.
 _peer_states = mmap.mmap(-1, 1 << 22)
@@ -43,16 +44,26 @@ class PeerState(enum.IntEnum):
 
 
 def write_peers(directory: Path, peers: Peers) -> None:
-    write_durably(directory / _PEERS_FILE, msgspec.json.encode(peers))
+    _update_stored_peers(directory, lambda _: peers)
 
 
 def read_peers(directory: Path) -> Peers:
     """Return the machines that a leader named last, and those that have sent a notice since."""
     try:
-        return msgspec.json.decode((directory / _PEERS_FILE).read_bytes(), type=Peers)
-    except (OSError, *DECODE_ERRORS) as error:
-        is_damaged = not isinstance(error, FileNotFoundError)
-        return Peers([], 0, DEFAULT_FAILURE_TIMEOUT_S, is_incomplete=is_damaged)
+        return _get_peers(read_machine_record(directory))
+    except OSError:
+        return Peers([], 0, DEFAULT_FAILURE_TIMEOUT_S, is_incomplete=True)
+
+
+def _get_peers(record: MachineRecord) -> Peers:
+    return Peers(**asdict(record.peers or PeerList([], 0, DEFAULT_FAILURE_TIMEOUT_S)))
+
+
+def _update_stored_peers(directory: Path, update: Callable[[Peers], Peers]) -> None:
+    def update_record(record: MachineRecord) -> MachineRecord:
+        return replace(record, peers=PeerList(**asdict(update(_get_peers(record)))))
+
+    update_machine_record(directory, update_record)
 
 
 def is_other_cluster(peers: Peers, coordinator_urls: Iterable[str]) -> bool:
@@ -189,10 +200,8 @@ class PeerRegistry:
             confirm_addresses(self._directory, [name])
 
     def _update_peers(self, update: Callable[[Peers], Peers]) -> None:
-        with suppress(OSError), wait_for_lock(self._directory / _LOCK_FILE):
-            previous = read_peers(self._directory)
-            if (peers := update(previous)) != previous:
-                write_peers(self._directory, peers)
+        with suppress(OSError):
+            _update_stored_peers(self._directory, update)
 
 
 def _set_peer_state(directory: Path, name: str, state: PeerState) -> None:

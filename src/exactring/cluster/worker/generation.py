@@ -120,7 +120,12 @@ class WorkerGeneration:
         ring_plan = self._build_ring_plan()
         self._install_detours()
         with resources.watchdog.watch_operation():
-            resources.history.begin_generation(start, plan.run_id, plan.step)
+            resources.history.begin_generation(
+                (plan.run_id, start.generation),
+                plan.step,
+                start.retention,
+                start.last_recorded_step,
+            )
         chunks = np.flatnonzero((ring_plan.holders == start.rank).any(axis=1)).tolist()
         layout, held_state = retained_state.begin_generation(start, plan, chunks)
         engine = get_engine(plan, layout)

@@ -17,6 +17,7 @@ from exactring.cluster.processes import (
     LEADER_LOST_EXIT_CODE,
     UNRELEASED_EXIT_CODE,
 )
+from exactring.cluster.replica import Replica
 from exactring.cluster.settings import WorkerSettings
 from exactring.cluster.worker.allocator import configure_allocator
 from exactring.cluster.worker.engine import delete_caches
@@ -42,13 +43,9 @@ from exactring.cluster.worker.training_thread import TrainingThread
 from exactring.errors import InputError
 from exactring.kernels.threads import ThreadPool
 from exactring.storage.commit_record import MachineId
-from exactring.storage.directories.history import HistoryStore
-from exactring.storage.directories.inactive_runs import (
-    enter_directory,
-    store_new_run_summary,
-    store_run_summary,
-)
 from exactring.storage.directories.ledger_spool import LedgerSpool, encode_page
+from exactring.storage.directories.run_switch import enter_directory
+from exactring.storage.directories.stored_runs import store_new_run_summary, store_run_summary
 from exactring.system import failpoints
 from exactring.system.locks import compute_directory_id
 
@@ -72,7 +69,7 @@ class _WorkerProcess:
         directory = settings.data_directory
         self._directory_lock = enter_directory(directory, partial(delete_caches, directory))
         store_run_summary(directory)  # before a damaged history is set aside
-        history = HistoryStore(directory)
+        history = Replica(directory)
         self._machine = MachineId(settings.machine, history.open_for_writing())
         path = directory.resolve()  # it may be replaced while the machine's other workers run
         address = f"{settings.advertised_host} {path}"

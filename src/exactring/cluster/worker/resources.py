@@ -6,11 +6,11 @@ from dataclasses import dataclass, field
 
 from exactring.cluster.control.health.heartbeats import HEARTBEAT_INTERVAL
 from exactring.cluster.protocol import WorkerMessage
+from exactring.cluster.replica import Replica
 from exactring.cluster.settings import DEFAULT_FAILURE_TIMEOUT_S, WorkerSettings
 from exactring.cluster.worker.threads import SerialThread
 from exactring.cluster.worker.watchdog import Watchdog
 from exactring.kernels.threads import ThreadPool
-from exactring.storage.directories.history import HistoryStore
 from exactring.transport.endpoint import TlsContexts
 
 # Sends on one particular connection, from any thread. It does nothing once that is closed, so an
@@ -21,7 +21,7 @@ Send = Callable[[WorkerMessage], None]
 @dataclass
 class Resources:
     settings: WorkerSettings
-    history: HistoryStore
+    history: Replica
     tls: TlsContexts | None
     pool: ThreadPool
     failure_timeout_s: float = DEFAULT_FAILURE_TIMEOUT_S  # the coordinator's, once it has said it

@@ -24,7 +24,7 @@ from exactring.numerics.step_summary import summarize_step
 from exactring.step.executor import StepExecutor
 from exactring.step.ledger_entries import build_start_entry, build_step_entry
 from exactring.step.pipeline import SliceSource, StepPipeline
-from exactring.storage.directories.inactive_runs import mark_run_resumed
+from exactring.storage.directories.stored_runs import mark_run_resumed
 from exactring.storage.ledger.comparison import describe_mismatch
 from exactring.system import failpoints
 

@@ -33,8 +33,8 @@ from exactring.cluster.worker.state.retained_state import RetainedTrainingState
 from exactring.cluster.worker.threads import SerialThread
 from exactring.datasets.dataset import DatasetSource
 from exactring.job.layout import Layout
+from exactring.storage.directories.machine_record import read_machine_record, store_worker_port
 from exactring.system import failpoints
-from exactring.system.files import open_output
 from exactring.transport.connection import Connection
 from exactring.transport.endpoint import Endpoint
 
@@ -63,12 +63,13 @@ class TrainingThread:
         settings, tls = self._resources.settings, self._resources.tls
         if settings.port:
             return Endpoint(settings.host, settings.port, tls, self._serve_chunks)
-        path = settings.data_directory / f"worker-{settings.worker_index}.port"
-        with suppress(OSError, ValueError, OverflowError):
-            return Endpoint(settings.host, int(path.read_bytes()), tls, self._serve_chunks)
+        directory, worker_index = settings.data_directory, settings.worker_index
+        with suppress(OSError, KeyError):
+            port = read_machine_record(directory).worker_ports[worker_index]
+            return Endpoint(settings.host, port, tls, self._serve_chunks)
         endpoint = Endpoint(settings.host, 0, tls, self._serve_chunks)
-        with suppress(OSError), open_output(path, "wb") as file:
-            file.write(b"%d" % endpoint.port)
+        with suppress(OSError):
+            store_worker_port(directory, worker_index, endpoint.port)
         return endpoint
 
     @property

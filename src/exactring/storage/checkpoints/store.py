@@ -125,7 +125,7 @@ class CheckpointStore:
                 for path in self._list_files(step, "*.chunks"):
                     path.unlink(missing_ok=True)
 
-    def delete_lone_manifests(self, below_step: int, retained_steps: Collection[int]) -> None:
+    def delete_orphan_manifests(self, below_step: int, retained_steps: Collection[int]) -> None:
         """Delete the steps before below_step that have only manifests, except retained_steps."""
         for step in self._list_steps():
             if step >= below_step or step in retained_steps:

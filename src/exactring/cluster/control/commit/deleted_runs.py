@@ -9,8 +9,9 @@ from collections.abc import Iterable
 from exactring.cluster.consensus.quorum import count_write_quorum
 from exactring.cluster.control.context import Context
 from exactring.cluster.control.roster import Roster
-from exactring.cluster.protocol import DeletedRun, MachineState
+from exactring.cluster.protocol import MachineState
 from exactring.storage.commit_record import CommitRecord, Membership
+from exactring.storage.directories.machine_record import DeletedRun
 
 
 class DeletedRuns:

@@ -5,6 +5,7 @@ from exactring.cluster.control.context import Context
 from exactring.cluster.control.roster import Machine, Roster
 from exactring.job.hashes import hash_job
 from exactring.storage.commit_record import CommitRecord, MachineId
+from exactring.storage.directories.run_descriptions import StoredRun
 
 
 class ForeignRuns:
@@ -45,10 +46,10 @@ class ForeignRuns:
             self._served_run_id_sets.add(served_run_ids)
             self._next_job_run_ids = set(filter(self._is_next_job, self._has_revision))
 
-    def has_job_revision(self, run: protocol.StoredRun | CommitRecord) -> bool:
+    def has_job_revision(self, run: StoredRun | CommitRecord) -> bool:
         return self._job_hash in run.job_hashes
 
-    def is_own_run(self, run: protocol.StoredRun, run_id: str | None) -> bool:
+    def is_own_run(self, run: StoredRun, run_id: str | None) -> bool:
         """A finished run accepts no edit, so a job with other exclusions is the next job."""
         if run.settings_hash != self._settings_hash:
             return False
@@ -68,7 +69,7 @@ class ForeignRuns:
 
     def find_inactive_run(
         self, state: protocol.MachineState, run_id: str | None
-    ) -> protocol.StoredRun | None:
+    ) -> StoredRun | None:
         """Return an inactive run of this job with a record, unless the current run is one too."""
         record = state.record
         is_same_settings = record is not None and record.settings_hash == self._settings_hash
@@ -140,9 +141,7 @@ class ForeignRuns:
             return record.step <= self._deleted_steps.get(record.public_run_id, -1)
         return state.runs.current is not None and state.runs.current.run_id in self._deleted_steps
 
-    def _list_own_runs(
-        self, state: protocol.MachineState, run_id: str | None
-    ) -> list[protocol.StoredRun]:
+    def _list_own_runs(self, state: protocol.MachineState, run_id: str | None) -> list[StoredRun]:
         """Return the inactive runs that this leader may continue, first those with a record."""
         runs = (run for run in state.runs.inactive if self.is_own_run(run, run_id))
         matching = (run for run in runs if run_id is None or run.run_id in (None, run_id))

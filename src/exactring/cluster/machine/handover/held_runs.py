@@ -7,18 +7,19 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from exactring.cluster.network.handover_messages import PeerListing, RunKey, RunListing
+from exactring.cluster.replica import Replica
 from exactring.storage.commit_record import History
 from exactring.storage.directories.blobs import DamagedHistoryError
-from exactring.storage.directories.history import HistoryStore
-from exactring.storage.directories.inactive_runs import is_run_exported, list_run_directories
-from exactring.storage.directories.run_summary import read_run_summary
+from exactring.storage.directories.machine_record import read_run_entry
+from exactring.storage.directories.run_paths import list_run_directories
+from exactring.storage.directories.stored_runs import is_run_exported
 
 
 def map_run_directories(directory: Path) -> dict[Path, RunKey]:
     """Return the current run first. A failed read raises OSError."""
     runs = {}
     for path in (directory, *list_run_directories(directory)):
-        store = HistoryStore(path)
+        store = Replica(path)
         try:
             record, settings_hash = store.read_stored_record(), store.read_settings_hash()
         except DamagedHistoryError:
@@ -42,18 +43,18 @@ def map_damaged_runs(directory: Path, intact_paths: Container[Path]) -> dict[Pat
         for path, run in runs.items()
         if path not in intact_paths
         and _has_lost_history(path)
-        and any(HistoryStore(path).checkpoints.list_states().values())
+        and any(Replica(path).checkpoints.list_states().values())
     }
 
 
 def _read_run_id(path: Path, settings_hash: str | None) -> str | None:
-    summary = read_run_summary(path)
+    summary = read_run_entry(path).summary
     return summary.run_id if summary and settings_hash in (None, summary.settings_hash) else None
 
 
 def _has_lost_history(path: Path) -> bool:
     try:
-        HistoryStore(path).read_disk_id()
+        Replica(path).read_disk_id()
     except DamagedHistoryError:
         return True
     return any(path.glob("history.damaged-*"))
@@ -73,7 +74,7 @@ def is_former_peer(directory: Path, listing: PeerListing) -> bool:
 def _read_disk_ids(directory: Path) -> Iterator[str]:
     for path in (directory, *list_run_directories(directory)):
         with suppress(OSError):
-            yield HistoryStore(path).read_disk_id()
+            yield Replica(path).read_disk_id()
 
 
 def find_run_directory(directory: Path, run: RunKey, expects_leader: bool) -> Path | None:
@@ -95,19 +96,19 @@ def find_run_directory(directory: Path, run: RunKey, expects_leader: bool) -> Pa
 
 def read_retired_disk_ids(path: Path) -> tuple[str, ...]:
     with suppress(OSError):  # summarize_run reports it
-        if record := HistoryStore(path).read_stored_record():
+        if record := Replica(path).read_stored_record():
             return record.retired_disk_ids
     return ()
 
 
-def list_intact_files(store: HistoryStore, history: History) -> list[str]:
+def list_intact_files(store: Replica, history: History) -> list[str]:
     """Return the hashes of the manifests and revision files of history that store can read."""
     return [*history.manifests, *filter(store.revision_files.find_file, history.record.file_hashes)]
 
 
 def summarize_run(path: Path) -> RunListing:
     """Return the listing without its chunks."""
-    store = HistoryStore(path)
+    store = Replica(path)
     stored, published = store.read_stored_record(), store.read_published_record()
     listing = RunListing(
         stored_order=stored.order if stored else (0, 0),

@@ -31,17 +31,14 @@ from exactring.cluster.network.handover_messages import (
     RunKey,
     RunListing,
 )
-from exactring.cluster.protocol import Promise
+from exactring.cluster.replica import Replica
 from exactring.job.hashes import hash_job
 from exactring.storage.checkpoints.chunk_file import ChunkState
 from exactring.storage.commit_record import History
-from exactring.storage.directories.history import HistoryDelta, HistoryStore
-from exactring.storage.directories.inactive_runs import (
-    RUNS_DIRECTORY,
-    format_run_name,
-    read_deleted_runs,
-    store_run_summary,
-)
+from exactring.storage.directories.history_reader import HistoryDelta
+from exactring.storage.directories.machine_record import read_machine_record
+from exactring.storage.directories.run_paths import RUNS_DIRECTORY, format_run_name
+from exactring.storage.directories.stored_runs import store_run_summary
 from exactring.storage.ledger.entry import encode_entries, find_broken_link
 from exactring.transport.connection import Connection
 
@@ -79,9 +76,9 @@ class CopyReceiver:
 
     def _list_run(self, run: RunKey) -> RunListing:
         if (path := self._find_run(run)) is None:
-            deleted = read_deleted_runs(self._directory).get(run.run_id or "")
+            deleted = read_machine_record(self._directory).deleted_runs.get(run.run_id or "")
             return RunListing(deleted_step=deleted.step if deleted else None)
-        states = HistoryStore(path).checkpoints.list_states()
+        states = Replica(path).checkpoints.list_states()
         return replace(summarize_run(path), chunks={s: set(keys) for s, keys in states.items()})
 
     def _open_run(self, run: RunKey) -> Path:
@@ -92,17 +89,17 @@ class CopyReceiver:
             path = (
                 self._directory / RUNS_DIRECTORY / format_run_name(run.run_id, secrets.token_hex(4))
             )
-            store = HistoryStore(path)
+            store = Replica(path)
             try:
                 store.open_for_writing()
-                store.store_promise(Promise(1, "", run.settings_hash))
+                store.store_promise(1, "", run.settings_hash)
             except OSError:
                 shutil.rmtree(path, ignore_errors=True)
                 raise
             return path
 
     def _receive_chunks(self, connection: Connection, offer: ChunkOffer) -> None:
-        store, step = HistoryStore(self._open_run(offer.run)).checkpoints, offer.step
+        store, step = Replica(self._open_run(offer.run)).checkpoints, offer.step
         stored = zip(offer.keys, store.read_chunks(step, offer.keys), strict=True)
         missing = [key for key, state in stored if state is None]
         if len(missing) < len(offer.keys):
@@ -120,14 +117,14 @@ class CopyReceiver:
 
     def _receive_history(self, connection: Connection, offer: HistoryOffer) -> None:
         path = self._open_run(offer.run)
-        store = HistoryStore(path)
+        store = Replica(path)
         is_needed = not _has_intact_history(store, offer)
         send_value(connection, is_needed)
         history, files = receive_value(connection, HistoryWithFiles) if is_needed else (None, [])
         with self._history_lock:
             store.revision_files.store_files(files)
             if path != self._directory:
-                store.store_promise(Promise(*offer.promise))
+                store.store_promise(*offer.promise)
                 is_newer = history and summarize_run(path).stored_order < history.record.order
                 if history and is_newer and _is_consistent(history):
                     store.store_history(history, is_published=offer.is_published)
@@ -159,7 +156,7 @@ def _mark_runs_inactive(request: HandoverRequest) -> HandoverRequest:
     return replace(request, run=replace(request.run, is_current=False))
 
 
-def _has_intact_history(store: HistoryStore, offer: HistoryOffer) -> bool:
+def _has_intact_history(store: Replica, offer: HistoryOffer) -> bool:
     history = store.read_history(is_published=False, is_head_only=True)  # verifies the checksums
     if history is None or history.record.order < offer.order:
         return False
@@ -167,7 +164,7 @@ def _has_intact_history(store: HistoryStore, offer: HistoryOffer) -> bool:
     return (required & offer.file_hashes).issubset(list_intact_files(store, history))
 
 
-def _restore_manifests(store: HistoryStore, manifests: dict[str, bytes]) -> None:
+def _restore_manifests(store: Replica, manifests: dict[str, bytes]) -> None:
     """Write those of manifests that store's own record names, and that store lacks."""
     record = store.read_stored_record()
     for item in record.checkpoints if record else ():

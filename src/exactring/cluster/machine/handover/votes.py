@@ -16,9 +16,9 @@ from exactring.cluster.machine.handover.held_runs import (
 )
 from exactring.cluster.machine.handover.peer_client import HistoryWithFiles, PeerClient
 from exactring.cluster.network.handover_messages import HistoryOffer, RunKey, RunListing
+from exactring.cluster.replica import Replica
 from exactring.storage.commit_record import MachineId, VoteTransfer
 from exactring.storage.directories.blobs import DamagedHistoryError
-from exactring.storage.directories.history import HistoryStore
 from exactring.system.locks import wait_for_lock
 
 _LOCK_FILE = "votes.lock"
@@ -33,7 +33,7 @@ class _Load(NamedTuple):
 
 def offer_history(path: Path, run: RunKey, client: PeerClient, is_published: bool = True) -> bool:
     """Return whether the peer then has path's published or stored history, or a later one."""
-    store, own = HistoryStore(path), summarize_run(path)
+    store, own = Replica(path), summarize_run(path)
 
     def read_history() -> HistoryWithFiles:
         if (history := store.read_history(is_published=is_published)) is None:
@@ -52,7 +52,7 @@ class VoteSender:
     """For one attempt on the inactive run in path. listings are those of the peers that stay."""
 
     def __init__(self, path: Path, run: RunKey, listings: dict[PeerClient, RunListing]) -> None:
-        self._path, self._run, self._store = path, run, HistoryStore(path)
+        self._path, self._run, self._store = path, run, Replica(path)
         self.listings = listings  # updated for each peer that is sent the history
         self._failed_clients: set[PeerClient] = set()
 
@@ -65,7 +65,7 @@ class VoteSender:
 
     def transfer_all_votes(self) -> bool:
         """Return whether no vote is left, and every holder that stays knows of its votes."""
-        with wait_for_lock(self._path / _LOCK_FILE):
+        with wait_for_lock(self._path.parent.parent / _LOCK_FILE):
             self._return_votes()
             for vote in self.list_votes():
                 self._transfer_vote(vote, self._rank_clients(vote, self._measure_loads(vote, None)))
@@ -73,7 +73,7 @@ class VoteSender:
 
     def balance_votes(self, zone: str | None) -> None:
         """Pass on received votes to their own voters, or else to machines with a lower load."""
-        with wait_for_lock(self._path / _LOCK_FILE):
+        with wait_for_lock(self._path.parent.parent / _LOCK_FILE):
             self._return_votes(must_stay_balanced=True)
             for vote in filter(_is_received, self.list_votes()):
                 get_load = self._measure_loads(vote, zone)

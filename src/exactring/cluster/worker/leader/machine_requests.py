@@ -13,15 +13,10 @@ from exactring.cluster.worker.engine import delete_caches
 from exactring.cluster.worker.resources import Resources, Send
 from exactring.cluster.worker.threads import RESTART_EXIT_CODE
 from exactring.storage.directories.blobs import DamagedHistoryError
-from exactring.storage.directories.inactive_runs import (
-    describe_runs,
-    free_exported_runs,
-    is_switch_requested,
-    mark_run_ended,
-    request_switch,
-    retry_on_full_disk,
-)
 from exactring.storage.directories.ledger_spool import LedgerSpool
+from exactring.storage.directories.run_deletion import free_exported_runs, retry_on_full_disk
+from exactring.storage.directories.run_switch import is_switch_requested, request_switch
+from exactring.storage.directories.stored_runs import describe_runs, mark_run_ended
 from exactring.system import failpoints
 
 _logger = logging.getLogger(__name__)
@@ -89,7 +84,7 @@ def _perform_request(
     store = resources.history
     match request:
         case protocol.Promise():
-            store.store_promise(request)
+            store.store_promise(request.epoch, request.leader_id, request.settings_hash)
         case protocol.Commit():
             failpoints.hit("commit.before_store")
             if defect := store.store_commit(request, entries):

@@ -11,7 +11,7 @@ from exactring.cluster.network.chunk_transfer import HistoryRequest, send_reques
 from exactring.cluster.network.fragments import append_checksum, remove_checksum
 from exactring.cluster.worker.resources import Resources, Send
 from exactring.storage.directories.blobs import DamagedHistoryError
-from exactring.storage.directories.history import HistoryDelta
+from exactring.storage.directories.history_reader import HistoryDelta
 from exactring.system.decoding import DECODE_ERRORS
 from exactring.transport.connection import Connection
 from exactring.transport.endpoint import open_request_connection

@@ -1,0 +1,168 @@
+"""A machine's history as a participant of the commit protocol."""
+
+import itertools
+import shutil
+from collections.abc import Callable, Iterable, Sequence
+from contextlib import closing
+
+from msgspec.structs import replace
+
+from exactring.cluster.chunk_listing import encode_listing
+from exactring.cluster.consensus.acceptance import (
+    accepts_commit,
+    find_commit_defect,
+)
+from exactring.cluster.consensus.vote_transfers import merge_transfers
+from exactring.cluster.protocol import (
+    Commit,
+    MachineState,
+    StoreFilePart,
+)
+from exactring.job.hashes import hash_job
+from exactring.storage.commit_defects import CommitDefect
+from exactring.storage.commit_record import (
+    VoteTransfer,
+)
+from exactring.storage.directories.file_systems import read_file_system_id
+from exactring.storage.directories.history import HistoryStore
+from exactring.storage.directories.history_reader import HistoryDelta
+from exactring.storage.directories.ledger_spool import LedgerSpool, encode_page
+from exactring.storage.directories.state_file import HistoryState
+from exactring.storage.ledger.entry import (
+    LedgerEntry,
+    decode_entries,
+    find_broken_link,
+)
+from exactring.system.decoding import DECODE_ERRORS
+from exactring.system.locks import wait_for_lock
+
+
+class Replica(HistoryStore):
+    def read_machine_state(self, *, has_listing: bool = False) -> MachineState:
+        """Return the state, which the leader takes as proof that it is durable."""
+        state = self._state_file.read_durable_state()
+        listing = None
+        if has_listing:
+            states = self.checkpoints.list_states()
+            listing = {step: encode_listing(keys) for step, keys in states.items() if keys}
+        manifest_hashes = tuple(self._read_manifests(state.record)) if state.record else ()
+        return replace(
+            _describe_state(state),
+            manifest_hashes=manifest_hashes,
+            file_hashes=self.revision_files.list_intact_hashes(),
+            partial_file_sizes=self.revision_files.list_partial_sizes(),
+            is_history_readable=self._is_readable(state),
+            is_restored=self._state_file.is_restored(state),
+            listing=listing,
+            free_byte_count=shutil.disk_usage(self._history_directory).free,
+            file_system_id=read_file_system_id(self._history_directory.stat().st_dev),
+        )
+
+    def read_vote_transfers(self) -> tuple[VoteTransfer, ...]:
+        return _describe_state(self._state_file.read_state()).vote_transfers
+
+    def store_vote_transfers(self, transfers: Iterable[VoteTransfer]) -> bool:
+        """Return whether any of transfers was new."""
+        with wait_for_lock(self._lock_path):
+            state = self._state_file.read_state()
+            if is_new := (merged := _add_transfers(state, transfers)) != _add_transfers(state, ()):
+                self._state_file.write_records(state, merged)
+        return is_new
+
+    def release_vote(self, transfer: VoteTransfer) -> None:
+        """Store transfer, and refuse the promised leader, which would count the vote here."""
+        with wait_for_lock(self._lock_path):
+            state = self._state_file.read_state()
+            released = replace(_add_transfers(state, [transfer]), promised_leader_id="")
+            self._state_file.write_records(state, released)
+
+    def store_file_part(self, request: StoreFilePart) -> None:
+        with wait_for_lock(self._lock_path):
+            self._state_file.read_state()  # a wiped directory must not be created again
+            self.revision_files.store_part(request)
+
+    def store_commit(self, commit: Commit, entries: Sequence[LedgerEntry]) -> CommitDefect | None:
+        """Store the record, unless it has a defect, is stale or entries do not fit."""
+        with wait_for_lock(self._lock_path):
+            state = self._state_file.read_state()
+            if defect := find_commit_defect(state.record, commit, entries):
+                return defect
+            if accepts_commit(_describe_state(state), commit, entries):
+                self._state_file.write_records(
+                    state, self._extend(state, commit.record, commit.job, entries, commit.manifests)
+                )
+                self._delete_superseded_manifests(commit.record, state.published)
+        return None
+
+    def store_delta(
+        self,
+        delta: HistoryDelta,
+        leader_id: str,
+        later_blocks: Iterable[bytes] = (),
+        record_progress: Callable[[], None] = lambda: None,
+    ) -> bool:
+        """Store a published record as leader_id's commit would; return whether it was accepted.
+
+        later_blocks continue delta.ledger, and are consumed only as far as the record needs them.
+        It deletes no chunks, because it may arrive long after the record's publication.
+        record_progress is called for each page of entries that is processed under the lock.
+        """
+        with closing(LedgerSpool(self.directory)) as entries:
+            blocks = itertools.chain([delta.ledger], later_blocks)
+            is_linked = _spool_linked_entries(blocks, delta.record.step, entries)
+            entries.record_progress = record_progress
+            return is_linked and self._store_copy(delta, leader_id, entries)
+
+    def _store_copy(
+        self, delta: HistoryDelta, leader_id: str, entries: Sequence[LedgerEntry]
+    ) -> bool:
+        record = delta.record
+        if delta.job is not None and hash_job(delta.job) != record.job_hashes[-1]:
+            return False
+        commit = Commit(record, leader_id, delta.job, delta.manifests)
+        with wait_for_lock(self._lock_path):
+            previous = state = self._state_file.read_state()
+            if state.record != record:
+                if not accepts_commit(_describe_state(state), commit, entries):
+                    return False
+                state = self._extend(state, record, delta.job, entries, delta.manifests)
+            self.revision_files.store_files(delta.files)
+            state = self._state_file.write_records(previous, replace(state, published=record))
+            self._delete_unused_files(state)
+            self._delete_superseded_manifests(record, record)
+        return True
+
+
+def _spool_linked_entries(blocks: Iterable[bytes], last_step: int, spool: LedgerSpool) -> bool:
+    """Append the entries of blocks up to last_step, and return whether they form a chain."""
+    previous = None
+    for block in blocks:
+        try:
+            entries = decode_entries(block)
+        except DECODE_ERRORS:  # the offset was inside a line
+            return False
+        page = unchecked = [entry for entry in entries if entry.step <= last_step]
+        if previous is None and page and page[0].step:  # accepts_commit checks that link
+            previous, unchecked = page[0], page[1:]
+        if find_broken_link(previous, unchecked) is not None:
+            return False
+        spool.append_page(encode_page(page), len(page))
+        if not page or (previous := page[-1]).step == last_step:
+            break
+    return True
+
+
+def _add_transfers(state: HistoryState, transfers: Iterable[VoteTransfer]) -> HistoryState:
+    merged = merge_transfers((*transfers, *state.vote_transfers), [state.published])
+    return replace(state, vote_transfers=merged)
+
+
+def _describe_state(state: HistoryState) -> MachineState:
+    return MachineState(
+        promised_epoch=state.promised_epoch,
+        promised_leader_id=state.promised_leader_id,
+        settings_hash=state.settings_hash,
+        record=state.record,
+        published=state.published,
+        vote_transfers=merge_transfers(state.vote_transfers, [state.published]),
+    )

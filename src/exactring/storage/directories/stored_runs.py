@@ -1,0 +1,135 @@
+"""Describing the runs of a data directory, from their histories and the machine record."""
+
+import logging
+from contextlib import suppress
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from exactring.job.hashes import hash_job, hash_job_settings
+from exactring.storage.directories.blobs import DamagedHistoryError
+from exactring.storage.directories.history_reader import HistoryReader
+from exactring.storage.directories.machine_record import (
+    DeletedRun,
+    RunSummary,
+    read_machine_record,
+    read_run_entry,
+    update_run_entry,
+)
+from exactring.storage.directories.run_descriptions import MachineRuns, StoredRun
+from exactring.storage.directories.run_directory import is_local_machine
+from exactring.storage.directories.run_paths import list_run_directories
+
+_logger = logging.getLogger(__name__)
+
+
+def describe_runs(directory: Path) -> MachineRuns:
+    inactive, deleted = [], read_machine_record(directory).deleted_runs
+    for path in list_run_directories(directory):
+        try:
+            inactive.append(_describe_run(path, deleted))
+        except OSError as error:  # the current run does not need it
+            _logger.warning("cannot read the run in %s: %s", path, error)
+    current = _describe_run(directory, deleted)
+    return MachineRuns(current, tuple(filter(None, inactive)), deleted)
+
+
+def is_run_exported(path: Path) -> bool:
+    """Return whether a bundle has all that path holds of its run.
+
+    A non-voter's record may be outdated: the run may have been resumed since the export.
+    """
+    store = HistoryReader(path)
+    try:
+        record, epoch = store.read_published_record(), store.read_promise()[0]
+        if record is None or record.exported_step != record.step or epoch > record.epoch:
+            return False
+        states = store.checkpoints.list_states()
+        return all(step <= record.step or not keys for step, keys in states.items())
+    except (DamagedHistoryError, OSError):
+        return False
+
+
+def mark_run_ended(directory: Path) -> None:
+    """The mark lapses when a later leader stores a record or trains, not when it is refused."""
+    epoch = HistoryReader(directory).read_promise()[0]
+    update_run_entry(directory, lambda e: replace(e, ended_epoch=max(e.ended_epoch, epoch)))
+    store_run_summary(directory)
+
+
+def mark_run_resumed(directory: Path) -> None:
+    epoch = HistoryReader(directory).read_promise()[0]
+    update_run_entry(directory, lambda e: replace(e, trained_epoch=max(e.trained_epoch, epoch)))
+
+
+def store_run_summary(directory: Path) -> None:
+    """The next call repeats a failed write. An unpublished first record binds no directory."""
+    with suppress(OSError):
+        store = HistoryReader(directory)
+        record = store.read_stored_record()
+        is_tentative = record and record.is_first and not store.read_published_record()
+        if not is_tentative and (summary := build_run_summary(directory)):
+            update_run_entry(directory, lambda entry: replace(entry, summary=summary))
+
+
+def store_new_run_summary(directory: Path) -> None:
+    """Like store_run_summary, but it reads no job file if the summary has the stored run id."""
+    with suppress(OSError):
+        record, summary = (
+            HistoryReader(directory).read_stored_record(),
+            read_run_entry(directory).summary,
+        )
+        if record and not (summary and summary.run_id == record.run_id):
+            store_run_summary(directory)
+
+
+def build_run_summary(path: Path) -> RunSummary | None:
+    store = HistoryReader(path)
+    try:
+        if record := store.read_stored_record():
+            ending = store.has_job_ended(), store.read_finished_job_hashes()
+            return RunSummary(
+                record.settings_hash, record.run_id, record.epoch, *ending, record.job_hashes
+            )
+        settings_hash = store.read_settings_hash()
+    except DamagedHistoryError:
+        return read_run_entry(path).summary or _summarize_job_file(path)
+    if (summary := read_run_entry(path).summary) and summary.settings_hash == settings_hash:
+        return summary
+    return RunSummary(settings_hash) if settings_hash else None
+
+
+def _describe_run(path: Path, deleted: dict[str, DeletedRun]) -> StoredRun | None:
+    if (run := build_run_summary(path)) is None:
+        return None
+    entry = read_run_entry(path)
+    ended_epoch = max(run.epoch if run.has_ended else -1, entry.ended_epoch)
+    has_ended = ended_epoch >= max(run.epoch, entry.trained_epoch)
+    job_hashes = run.finished_job_hashes if has_ended else ()
+    is_copy = run.run_id in deleted and not _is_run_continued(path, deleted)
+    return StoredRun(
+        path.name, run.settings_hash, run.run_id, has_ended, job_hashes, run.job_hashes, is_copy
+    )
+
+
+def _is_run_continued(path: Path, deleted: dict[str, DeletedRun]) -> bool:
+    """Return whether path's run had a leader since its deletion. A handover records no epoch."""
+    entry = read_run_entry(path)
+    if max(entry.ended_epoch, entry.trained_epoch) >= 0:
+        return True
+    with suppress(DamagedHistoryError):
+        if record := HistoryReader(path).read_stored_record():
+            last = deleted.get(record.public_run_id)
+            return last is None or record.step > last.step
+    return False
+
+
+def _summarize_job_file(path: Path) -> RunSummary | None:
+    """Earlier releases wrote no summary. The run counts as ended, so that no leader refuses it.
+
+    A local cluster never switches runs, and the settings hash of a replay is not that of its job.
+    """
+    if is_local_machine(path) or not (jobs := list(HistoryReader(path).read_job_files())):
+        return None
+    job_hashes = tuple(sorted(map(hash_job, jobs)))
+    return RunSummary(hash_job_settings(jobs[0]), has_ended=True, finished_job_hashes=job_hashes)
