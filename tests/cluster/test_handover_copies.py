@@ -17,7 +17,7 @@ from exactring.cluster.machine.handover.final_attempts import (
 )
 from exactring.cluster.machine.handover.sender import CopySender
 from exactring.cluster.machine.peer_registry import write_peers
-from exactring.cluster.protocol import DeleteSurplus, Peers, Promise, SurplusCopy
+from exactring.cluster.protocol import DeleteSurplus, Peers, SurplusCopy
 from exactring.cluster.replica import Replica
 from exactring.cluster.settings import WorkerSettings
 from exactring.cluster.worker.resources import Resources
@@ -177,9 +177,9 @@ def test_inactive_run_stays_apart_from_a_joiners_run_with_equal_settings(create_
     assert commit_entries(store, 1, LEDGER[:5], epoch)
     store.mark_published((epoch, 1))
     store.checkpoints.write_chunks(4, [build_chunk(4, 0)])
-    promise = Promise(2, "next-leader", store.read_stored_record().settings_hash)
+    promise = 2, "next-leader", store.read_stored_record().settings_hash
     for joiner in joiners:
-        Replica(joiner.path).store_promise(promise)
+        Replica(joiner.path).store_promise(*promise)
     result = CopySender(leaver.path, None).confirm_copies([j.peer for j in joiners], TIMEOUT_S)
     assert result.is_complete
     for joiner in joiners:
