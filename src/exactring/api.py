@@ -17,7 +17,7 @@ from numpy.typing import NDArray
 
 import exactring.system.background  # noqa: F401 - must precede each import of ThreadPoolExecutor
 from exactring.audit.export import export_bundle
-from exactring.audit.replay import ReplayResult, replay_bundle
+from exactring.audit.replay import replay_bundle
 from exactring.audit.run_settings import load_run_settings
 from exactring.audit.verify import Verification
 from exactring.cluster.launch.launcher import run_local_cluster
@@ -30,6 +30,7 @@ from exactring.ingest.options import Dialect, PrepareOptions, convert_to_builtin
 from exactring.ingest.prepare import PrepareResult
 from exactring.ingest.sources.listing import Inputs
 from exactring.object_store import parse_path
+from exactring.replay.result import ReplayResult
 from exactring.saved_state.sources import Step, open_saved_run
 from exactring.scoring.metrics import Metrics
 from exactring.scoring.prediction import Model

@@ -11,7 +11,7 @@ import pyarrow.parquet as pq
 import pytest
 
 from exactring import api
-from exactring.audit.replay import RESULT_NAME, replay_bundle
+from exactring.audit.replay import replay_bundle
 from exactring.audit.report import model_facts
 from exactring.audit.report.page import write_report
 from exactring.datasets.batches import allocate_batch
@@ -19,6 +19,7 @@ from exactring.datasets.stored_distributions import read_distributions
 from exactring.datasets.stored_lineage import SourceRecord, redact_source
 from exactring.errors import InputError, MismatchError
 from exactring.ingest.distributions.histograms import ColumnHistograms
+from exactring.replay.result import RESULT_NAME
 from exactring.saved_state.bundle import Bundle
 from exactring.saved_state.checksums import hash_file
 from tests.support.bundles import edit_summary, forge_ledger, remove_checkpoint, train_and_export

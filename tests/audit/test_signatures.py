@@ -6,10 +6,10 @@ import pytest
 
 from exactring import api
 from exactring.audit.report.page import write_report
-from exactring.audit.signatures import load_fingerprints
 from exactring.audit.verify import verify_bundle
 from exactring.errors import InputError, MismatchError
 from exactring.saved_state.checksums import write_checksums
+from exactring.saved_state.signatures import load_fingerprints
 from tests.support.audit.signatures import create_key_pair, run_openssl
 from tests.support.commands import run_command
 

@@ -5,10 +5,10 @@ from contextlib import ExitStack
 import psutil
 import pytest
 
-from exactring.cluster.intervals.messages import PeerReport
-from exactring.cluster.intervals.peer_directory import PeerDirectory
 from exactring.cluster.machine.peer_registry import read_peers
 from exactring.cluster.protocol import Peer
+from exactring.replay.intervals.messages import PeerReport
+from exactring.replay.intervals.peer_directory import PeerDirectory
 from exactring.storage.commit_record import MachineId
 from tests.support.cli.planned_leaves import ProcessCluster, terminate_process
 from tests.support.commands import (

@@ -9,8 +9,8 @@ import pytest
 from aiohttp import web
 
 from exactring.cluster import protocol
-from exactring.cluster.intervals.messages import REPORT_PATH
 from exactring.cluster.network.fragments import SUBPROTOCOL, MessageFraming
+from exactring.replay.intervals.messages import REPORT_PATH
 from tests.support.commands import COMMAND_TIMEOUT_S, start_machine
 
 MALFORMED_MESSAGES = [

@@ -7,11 +7,11 @@ import pytest
 
 from exactring import api
 from exactring.audit.run_settings import load_run_settings
-from exactring.cluster.intervals.messages import MachineReport, Reply
-from exactring.cluster.intervals.progress import ProgressStore
 from exactring.cluster.settings import RunOptions
 from exactring.errors import ExactringError, InputError
 from exactring.job.hashes import hash_job
+from exactring.replay.intervals.messages import MachineReport, Reply
+from exactring.replay.intervals.progress import ProgressStore
 from exactring.saved_state.bundle import Bundle
 from exactring.storage.backups.store import BackupStore
 from exactring.storage.directories.run_directory import INTERVALS_FILE

@@ -2,12 +2,12 @@
 
 from pathlib import Path
 
-from exactring.cluster.intervals.messages import MachineReport, Snapshot, TaskReport
-from exactring.cluster.intervals.progress import create_progress
-from exactring.cluster.intervals.scheduler import Scheduler
 from exactring.cluster.settings import IntervalSettings, RunOptions, RunSettings
 from exactring.job import job_file
 from exactring.job.spec import SyntheticSpec
+from exactring.replay.intervals.messages import MachineReport, Snapshot, TaskReport
+from exactring.replay.intervals.progress import create_progress
+from exactring.replay.intervals.scheduler import Scheduler
 from exactring.storage.checkpoints.manifest import hash_manifest
 from exactring.storage.commit_record import CheckpointId, MachineId
 

@@ -6,8 +6,8 @@ from contextlib import closing
 
 import pytest
 
-from exactring.cluster.intervals.client import IntervalClient
-from exactring.cluster.intervals.messages import REPORT_PATH, MachineReport, Snapshot, TaskReport
+from exactring.replay.intervals.client import IntervalClient
+from exactring.replay.intervals.messages import REPORT_PATH, MachineReport, Snapshot, TaskReport
 from exactring.saved_state.bundle import Bundle
 from exactring.storage.commit_record import MachineId
 from tests.support.commands import start_command, wait_for_status

@@ -6,9 +6,9 @@ from contextlib import ExitStack
 
 import pytest
 
-from exactring.cluster.intervals import loading
 from exactring.cluster.run_reader import open_run
 from exactring.errors import InputError
+from exactring.replay.intervals import loading
 from tests.support import commands
 from tests.support.waiting import wait_until
 

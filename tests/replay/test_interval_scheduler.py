@@ -5,10 +5,10 @@ from dataclasses import replace
 
 import pytest
 
-from exactring.cluster.intervals.messages import Mismatch
-from exactring.cluster.intervals.progress import MAX_ATTEMPT_COUNT
-from exactring.cluster.intervals.scheduler import Scheduler
-from exactring.cluster.intervals.sizing import is_faster_than_ring
+from exactring.cluster.sizing import is_faster_than_ring
+from exactring.replay.intervals.messages import Mismatch
+from exactring.replay.intervals.progress import MAX_ATTEMPT_COUNT
+from exactring.replay.intervals.scheduler import Scheduler
 from tests.replay.simulated_intervals import (
     INTERVAL_STEP_COUNT,
     SNAPSHOT_STEP_COUNT,

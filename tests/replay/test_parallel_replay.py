@@ -14,15 +14,15 @@ from cryptography.hazmat.primitives.serialization import Encoding, NoEncryption,
 from msgspec.structs import replace
 
 from exactring import api
-from exactring.audit import parallel_intervals
 from exactring.audit.replay import replay_bundle
 from exactring.audit.report.page import write_report
-from exactring.cluster.intervals.client import IntervalClient
-from exactring.cluster.intervals.loading import TrainerLoader
-from exactring.cluster.intervals.messages import MachineReport
 from exactring.cluster.network.certificates import create_credentials
 from exactring.errors import InputError
 from exactring.kernels.threads import ThreadPool
+from exactring.replay import parallel_intervals
+from exactring.replay.intervals.client import IntervalClient
+from exactring.replay.intervals.loading import TrainerLoader
+from exactring.replay.intervals.messages import MachineReport
 from exactring.saved_state.bundle import Bundle
 from exactring.storage.commit_record import MachineId
 from tests.support.bundles import forge_checkpoint, forge_ledger, train_and_export

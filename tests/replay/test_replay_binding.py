@@ -8,14 +8,15 @@ import msgspec
 import pytest
 
 from exactring import api
-from exactring.audit.replay import RESULT_NAME, read_replay_result, replay_bundle
+from exactring.audit.replay import replay_bundle
 from exactring.audit.report.page import write_report
 from exactring.audit.verify import verify_bundle
-from exactring.cluster.intervals.client import IntervalClient
-from exactring.cluster.intervals.messages import REPORT_PATH, MachineReport
 from exactring.cluster.launch.launcher import run_local_cluster
 from exactring.cluster.status import Status
 from exactring.errors import InputError, MismatchError
+from exactring.replay.intervals.client import IntervalClient
+from exactring.replay.intervals.messages import REPORT_PATH, MachineReport
+from exactring.replay.result import RESULT_NAME, read_replay_result
 from exactring.saved_state.bundle import Bundle
 from exactring.storage.commit_record import MachineId
 from tests.support.audit.signatures import create_key_pair

@@ -20,7 +20,7 @@ PROGRAM = """
 import errno, time
 from exactring.storage.checkpoints.store import CheckpointStore
 from exactring.cli.main import main
-from exactring.cluster.intervals.runner import IntervalRunner
+from exactring.replay.intervals.runner import IntervalRunner
 
 def write_chunks(*_):
     raise OSError(errno.ENOSPC, "full")

@@ -14,13 +14,14 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from cryptography.hazmat.primitives.serialization import Encoding, NoEncryption, PrivateFormat
 from msgspec.structs import replace
 
-from exactring.audit.replay import RESULT_NAME, read_replay_result, replay_bundle
+from exactring.audit.replay import replay_bundle
 from exactring.cluster.client import UnavailableError
-from exactring.cluster.intervals.client import IntervalClient
-from exactring.cluster.intervals.messages import MachineReport, Snapshot, TaskReport
-from exactring.cluster.intervals.server import _Server
 from exactring.cluster.status import Status
 from exactring.errors import InputError
+from exactring.replay.intervals.client import IntervalClient
+from exactring.replay.intervals.messages import MachineReport, Snapshot, TaskReport
+from exactring.replay.intervals.server import _Server
+from exactring.replay.result import RESULT_NAME, read_replay_result
 from exactring.storage.checkpoints.store import CheckpointStore
 from exactring.storage.commit_record import CheckpointId, MachineId
 from exactring.storage.directories.history import HistoryStore
@@ -38,7 +39,7 @@ from tests.support.commands import (
 from tests.support.waiting import wait_until
 
 FAILING_STORE_CODE = """
-from exactring.cluster.intervals.progress import ProgressStore
+from exactring.replay.intervals.progress import ProgressStore
 from exactring.object_store import StoreUnavailableError
 def raise_outage(*_):
     raise StoreUnavailableError("status 503")

@@ -3,7 +3,7 @@
 from collections.abc import Callable, Iterator
 from contextlib import closing
 
-from exactring.cluster.intervals.sizing import count_useful_threads
+from exactring.cluster.sizing import count_useful_threads
 from exactring.datasets.bitmaps import Bitmaps
 from exactring.datasets.source import open_source
 from exactring.errors import ExactringError, InputError, MismatchError

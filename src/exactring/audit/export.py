@@ -9,7 +9,6 @@ import msgspec
 
 import exactring
 from exactring.audit.archive_export import export_archives
-from exactring.audit.signatures import SigningKey, encode_public_key, load_signing_key, sign_file
 from exactring.audit.verify import Verification, check_bundle, verify_bundle
 from exactring.cluster.run_reader import RunReader, open_run
 from exactring.datasets.bundle_files import CHECKSUMS_NAME, SIGNATURE_SUFFIX, SIGNER_NAME
@@ -31,6 +30,12 @@ from exactring.saved_state.bundle import (
 )
 from exactring.saved_state.checksums import hash_file, write_checksums
 from exactring.saved_state.outputs import write_bundle_directory
+from exactring.saved_state.signatures import (
+    SigningKey,
+    encode_public_key,
+    load_signing_key,
+    sign_file,
+)
 from exactring.saved_state.sources import (
     BundleSource,
     ClusterSource,

@@ -10,7 +10,6 @@ import msgspec
 from exactring.audit.backup_settings import find_backup_settings
 from exactring.audit.dataset_check import check_dataset
 from exactring.audit.lineage import collect_lineage
-from exactring.audit.replay_directory import REPLAY_MARKER_NAME, reserve_replay_directory
 from exactring.audit.verify import check_bundle
 from exactring.audit.warm_start import read_warm_start, resolve_warm_start
 from exactring.cluster.settings import Origin, ReplayedBundle, RunOptions, RunSettings
@@ -27,6 +26,7 @@ from exactring.job.spec import Job, JobPaths, hash_json
 from exactring.object_store import AccessDeniedError, S3Path, StoreUnavailableError, parse_path
 from exactring.object_store.client import PROBE_LIMITS
 from exactring.object_store.operations import read_version
+from exactring.replay.replay_directory import REPLAY_MARKER_NAME, reserve_replay_directory
 from exactring.saved_state.bundle import CHECKPOINTS_NAME, PREPROCESSING_NAME, Bundle, is_bundle
 from exactring.saved_state.checksums import hash_file
 from exactring.storage.directories.preprocessing_files import SIDECAR_NAMES, add_checksums

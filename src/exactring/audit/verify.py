@@ -9,7 +9,6 @@ import msgspec
 
 from exactring.audit.lineage import check_excluded_rows, decode_lineage
 from exactring.audit.selection_proof import check_selected_names, prove_selection
-from exactring.audit.signatures import check_signature
 from exactring.datasets.bitmaps import get_bitmap_name
 from exactring.datasets.bundle_files import CHECKSUMS_NAME, SIGNER_NAME, encode_checksums
 from exactring.datasets.manifest import (
@@ -38,6 +37,7 @@ from exactring.saved_state.bundle import (
     get_manifest_name,
 )
 from exactring.saved_state.checksums import HASH_THREAD_COUNT
+from exactring.saved_state.signatures import check_signature
 from exactring.saved_state.weights import (
     check_masters,
     read_bundle_masters,

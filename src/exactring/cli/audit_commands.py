@@ -25,7 +25,7 @@ from exactring.cluster.settings import DEFAULT_RECOMPUTE_FRACTION
 from exactring.errors import ExactringError, MismatchError
 
 if TYPE_CHECKING:
-    from exactring.audit.replay import ReplayResult
+    from exactring.replay.result import ReplayResult
     from exactring.scoring.metrics import Metrics
 
 BundleArgument = Annotated[Path, Argument(metavar="BUNDLE", help="The output of `export`.")]
@@ -75,8 +75,8 @@ def run_verify(
     as_json: options.JsonOption = False,
 ) -> None:
     """Check a bundle's hash chain and every file offline. It recomputes no step."""
-    from exactring.audit.signatures import describe_signer, load_fingerprints
     from exactring.audit.verify import UNCOVERED_CONTENT_NOTE, normalize_hashes, verify_bundle
+    from exactring.saved_state.signatures import describe_signer, load_fingerprints
 
     signers = load_fingerprints(public_key_paths or ())
     hashes = normalize_hashes(expected_hashes)

@@ -138,15 +138,15 @@ def run_coordinator(
     as_json: options.JsonOption = False,
 ) -> None:
     """Run one coordinator of a real cluster. Given a bundle, it replays it."""
-    from exactring.audit.parallel_intervals import plan_cluster_intervals
-    from exactring.audit.replay import conclude_replay
     from exactring.audit.run_settings import load_run_settings
-    from exactring.audit.signatures import load_signing_key
     from exactring.cluster.coordinator import server
-    from exactring.cluster.intervals.server import run_interval_coordinator
     from exactring.cluster.logs import configure_logging
     from exactring.object_store.transient_errors import reclassify_disk_faults
+    from exactring.replay.intervals.server import run_interval_coordinator
+    from exactring.replay.parallel_intervals import plan_cluster_intervals
+    from exactring.replay.result import conclude_replay
     from exactring.saved_state.bundle import is_bundle
+    from exactring.saved_state.signatures import load_signing_key
     from exactring.storage.backups.shards import is_backup
 
     configure_logging("coordinator")

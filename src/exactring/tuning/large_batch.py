@@ -9,9 +9,9 @@ from decimal import Decimal
 from msgspec import UNSET
 from msgspec.structs import replace
 
-from exactring.cluster.intervals.sizing import RING_STEP_FLOOR_S, estimate_step_ns
 from exactring.cluster.launch.local_cluster import MAX_WORKER_COUNT
 from exactring.cluster.run_checks import check_range
+from exactring.cluster.sizing import RING_STEP_FLOOR_S, estimate_step_ns
 from exactring.errors import InputError
 from exactring.job.job_file import MAX_DECIMAL_PLACES
 from exactring.job.spec import Job

@@ -15,7 +15,6 @@ from exactring.audit.report.facts import SAMPLE_ROW_COUNT, Event, Facts, collect
 from exactring.audit.report.holdout import Holdout
 from exactring.audit.report.model_facts import find_partition_window
 from exactring.audit.report.verdict import decide_verdict
-from exactring.audit.signatures import load_fingerprints
 from exactring.datasets.stored_lineage import SourceRecord
 from exactring.errors import InputError
 from exactring.ingest.options import Dialect
@@ -25,6 +24,7 @@ from exactring.job.constraints import describe_constraints
 from exactring.job.hashes import hash_job
 from exactring.job.layout import Layout
 from exactring.saved_state.outputs import check_output_file, write_output_file
+from exactring.saved_state.signatures import load_fingerprints
 from exactring.scoring.comparison import compute_wilson_interval
 
 MAX_TABLE_ROW_COUNT = 200

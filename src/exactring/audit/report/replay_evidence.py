@@ -5,14 +5,14 @@ from collections.abc import Sequence
 from pathlib import Path
 from typing import NamedTuple
 
-from exactring.audit.replay import RESULT_NAME, read_replay_result
-from exactring.audit.replay_directory import format_replay_id
 from exactring.cluster.client import UnavailableError
 from exactring.cluster.run_reader import DirectoryReader
 from exactring.cluster.settings import RunSettings
 from exactring.errors import InputError, MismatchError
 from exactring.job.layout import Layout
 from exactring.job.spec import Job
+from exactring.replay.replay_directory import format_replay_id
+from exactring.replay.result import RESULT_NAME, read_replay_result
 from exactring.saved_state.bundle import Bundle
 from exactring.saved_state.chunk_reader import ChunkUnavailableError
 from exactring.saved_state.sources import ClusterSource

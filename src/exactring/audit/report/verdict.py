@@ -3,9 +3,9 @@
 from typing import Literal, NamedTuple
 
 from exactring.audit.report.facts import Facts
-from exactring.audit.signatures import describe_signer
 from exactring.audit.verify import UNCOVERED_CONTENT_NOTE
 from exactring.numerics.sampling.ranges import count_indices, merge_ranges
+from exactring.saved_state.signatures import describe_signer
 
 
 class Verdict(NamedTuple):

@@ -93,7 +93,7 @@ def _start_launcher(
         settings_file.write(encode_settings(settings))
         settings_file.seek(0)
         return start_module(
-            "exactring.cluster.launch.launcher_process",
+            settings.launcher_module,
             [previous.url if previous else ""],
             stdin=settings_file,
             stdout=outcome_file,

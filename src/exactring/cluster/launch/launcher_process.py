@@ -9,6 +9,7 @@ import os
 import signal
 import socket
 import sys
+from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import replace
 from functools import partial
@@ -18,7 +19,6 @@ import msgspec
 
 from exactring.cluster.coordinator.internal_errors import DamagedProcessError
 from exactring.cluster.coordinator.server import run_coordinator
-from exactring.cluster.intervals.server import run_interval_coordinator
 from exactring.cluster.launch.local_cluster import (
     LocalClusterSettings,
     choose_failure_timeout_s,
@@ -26,6 +26,7 @@ from exactring.cluster.launch.local_cluster import (
     plan_machines,
 )
 from exactring.cluster.launch.supervisor import (
+    WorkerMain,
     format_worker_name,
     list_worker_settings,
     load_worker,
@@ -39,7 +40,6 @@ from exactring.cluster.processes import Child, ProcessGroup, exit_with_parent
 from exactring.cluster.settings import CoordinatorSettings, WorkerSettings
 from exactring.cluster.status import Status
 from exactring.errors import ExactringError, InputError
-from exactring.storage.directories.history import HistoryStore
 from exactring.storage.directories.run_directory import (
     COORDINATOR_DIRECTORY,
     ClusterInfo,
@@ -60,8 +60,14 @@ _logger = logging.getLogger("exactring.launcher")
 
 
 class Launcher:
-    def __init__(self, settings: LocalClusterSettings, previous_url: str) -> None:
-        self._settings = settings
+    def __init__(
+        self,
+        settings: LocalClusterSettings,
+        previous_url: str,
+        coordinator_main: Callable[..., Status],
+        worker_main: WorkerMain | None,
+    ) -> None:
+        self._settings, self._coordinator_main = settings, coordinator_main
         self._timeout_s = choose_failure_timeout_s(settings, count_available_cores())
         # Held here, so that the URL stays valid and requests queue while the coordinator restarts.
         self._listener = _open_listener(previous_url)
@@ -87,7 +93,8 @@ class Launcher:
                 )
                 self._descriptions[child] = item.machine, item.data_directory
         DirectoryLock(self._coordinator_directory, PREDECESSOR_TIMEOUT_S).close()
-        self._worker_main = load_worker()
+        run_worker = load_worker()
+        self._worker_main = worker_main or run_worker
 
     def run(self) -> None:
         group = ProcessGroup(self._descriptions)
@@ -149,13 +156,12 @@ class Launcher:
             exit_when_done=True,
         )
         try:
-            run = run_interval_coordinator if settings.run.intervals else run_coordinator
-            _report_status(run(settings, listener=self._listener))
+            _report_status(self._coordinator_main(settings, listener=self._listener))
         except ExactringError as error:
             if isinstance(error, DamagedProcessError) and self._error_count < MAX_ERROR_COUNT:
                 _logger.error("%s", error)
                 return error.exit_code
-            _report_error(error)
+            report_error(error)
         return 0
 
     def _run_worker(self, settings: WorkerSettings) -> int:
@@ -163,26 +169,11 @@ class Launcher:
         self._listener.close()
         if self._settings.worker_count > CROWDED_WORKERS_PER_CORE * count_available_cores():
             os.nice(CROWDED_NICENESS)
-        worker_main = _run_agent if self._settings.run.intervals else self._worker_main
-        return run_named_worker(worker_main, settings, _report_error)
+        return run_named_worker(self._worker_main, settings, report_error)
 
     def _close_locks(self) -> None:
         for lock in self._locks:
             lock.close()
-
-
-def _run_agent(settings: WorkerSettings) -> int:
-    """The checkpoints of its intervals go where the readers of a run directory expect them."""
-    from exactring.cluster.intervals.agent import Agent
-
-    try:
-        Agent(
-            settings, HistoryStore(settings.data_directory).checkpoints.directory
-        ).run_assignments()
-    except ExactringError as error:
-        _report_error(error)
-        return InputError.exit_code  # the only one after which the launcher starts no other
-    return 0
 
 
 def _open_listener(previous_url: str) -> socket.socket:
@@ -196,21 +187,25 @@ def _report_status(status: Status) -> None:
     os.write(sys.stdout.fileno(), msgspec.json.encode(status) + b"\n")
 
 
-def _report_error(error: ExactringError) -> None:
+def report_error(error: ExactringError) -> None:
     _report_status(Status(state="failed", reason=str(error), exit_code=error.exit_code))
 
 
-def main() -> None:
+def run_launcher(
+    coordinator_main: Callable[..., Status], worker_main: WorkerMain | None = None
+) -> None:
+    """Without worker_main, the workers train in a ring."""
     parent_pid, previous_url = sys.argv[1:]
     exit_with_parent(int(parent_pid))
     signal.signal(signal.SIGINT, signal.SIG_DFL)  # no traceback for Ctrl-C during the compilation
     try:
         configure_logging("launcher")
-        Launcher(decode_settings(sys.stdin.buffer.read()), previous_url).run()
+        settings = decode_settings(sys.stdin.buffer.read())
+        Launcher(settings, previous_url, coordinator_main, worker_main).run()
     except ExactringError as error:
-        _report_error(error)
+        report_error(error)
     os._exit(0)  # tearing down Numba's state would take longer than a small job's steps
 
 
 if __name__ == "__main__":
-    main()
+    run_launcher(run_coordinator)

@@ -34,6 +34,7 @@ class LocalClusterSettings:
     machine_count: int | None = None  # None: min(3, worker_count), and at least 2
     credentials: Path | None = None
     is_failure_timeout_fixed: bool = False  # even if it equals the default
+    launcher_module: str = "exactring.cluster.launch.launcher_process"  # forks the processes
 
 
 def check_counts(settings: LocalClusterSettings) -> None:
@@ -91,7 +92,7 @@ def choose_failure_timeout_s(settings: LocalClusterSettings, core_count: int) ->
 
 def choose_thread_count(settings: LocalClusterSettings) -> int:
     """Return the threads per worker: by default its share of the cores, if a step can use them."""
-    from exactring.cluster.intervals.sizing import count_useful_threads
+    from exactring.cluster.sizing import count_useful_threads
 
     if settings.thread_count is not None:
         return settings.thread_count

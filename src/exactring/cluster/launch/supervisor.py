@@ -144,8 +144,8 @@ def _leave_before_start(settings: WorkerSettings) -> None:
 
 def _replay_intervals(settings: WorkerSettings, read_timeout_s: Callable[[], float]) -> bool:
     """Return False if the coordinator is replaced by one that needs the workers again."""
-    from exactring.cluster.intervals.agent import Agent, NotIntervalReplayError
-    from exactring.cluster.intervals.handover_service import HandoverService
+    from exactring.replay.intervals.agent import Agent, NotIntervalReplayError
+    from exactring.replay.intervals.handover_service import HandoverService
 
     service, is_done = HandoverService(settings), False
     # It has no state in memory, and the peers need it, so it is killed after any long pause.

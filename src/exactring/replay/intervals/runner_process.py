@@ -12,11 +12,11 @@ from typing import Any, NoReturn
 
 import msgspec
 
-from exactring.cluster.intervals.client import IntervalClient
-from exactring.cluster.intervals.messages import Assignment, TaskReport
 from exactring.cluster.settings import WorkerSettings
 from exactring.errors import InputError
 from exactring.object_store import parse_path
+from exactring.replay.intervals.client import IntervalClient
+from exactring.replay.intervals.messages import Assignment, TaskReport
 from exactring.storage.checkpoints.store import CheckpointStore
 from exactring.system import failpoints
 
@@ -33,7 +33,7 @@ class RunnerArguments(msgspec.Struct, frozen=True):
 
 def run_assignment(arguments: RunnerArguments, sender: Connection, thread_count: Any = None) -> int:
     """thread_count is a shared ctypes integer that replaces that of the assignment."""
-    from exactring.cluster.intervals.runner import IntervalRunner
+    from exactring.replay.intervals.runner import IntervalRunner
 
     settings, assignment, lock = arguments.settings, arguments.assignment, threading.Lock()
 
@@ -72,7 +72,7 @@ def _import_kernels(report: TaskReport, sender: Connection) -> None:
             sender.send_bytes(msgspec.msgpack.encode(report))
 
     (thread := threading.Thread(target=send_heartbeats, daemon=True)).start()
-    import exactring.cluster.intervals.runner  # noqa: F401
+    import exactring.replay.intervals.runner  # noqa: F401
     from exactring.kernels.backend import run_known_answer_test
 
     run_known_answer_test()

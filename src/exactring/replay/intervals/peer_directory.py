@@ -6,8 +6,8 @@ from exactring.cluster.control.membership.peer_lists import (
     compute_restart_wait_s,
     list_peer_offsets,
 )
-from exactring.cluster.intervals.messages import PeerReply, PeerReport
 from exactring.cluster.protocol import Peer, Peers
+from exactring.replay.intervals.messages import PeerReply, PeerReport
 
 REPORT_INTERVAL_PER_MACHINE_S = 0.02
 

@@ -9,8 +9,6 @@ from functools import partial
 from typing import TypeVar
 
 from exactring.cluster.client import UnavailableError
-from exactring.cluster.intervals.client import IntervalClient
-from exactring.cluster.intervals.messages import CHUNKS_PER_REQUEST, TaskInput
 from exactring.datasets.bitmaps import Bitmaps
 from exactring.datasets.source import RecordSource
 from exactring.errors import ExactringError, InputError
@@ -18,6 +16,8 @@ from exactring.job.layout import STATE_BYTES_PER_VALUE, Layout
 from exactring.kernels.threads import ThreadPool
 from exactring.object_store import parse_path
 from exactring.object_store.transient_errors import is_transient_error
+from exactring.replay.intervals.client import IntervalClient
+from exactring.replay.intervals.messages import CHUNKS_PER_REQUEST, TaskInput
 from exactring.step.local_trainer import LocalTrainer
 from exactring.storage.checkpoints.manifest import hash_chunk_state, hash_manifest, split_hashes
 from exactring.storage.checkpoints.store import CheckpointStore

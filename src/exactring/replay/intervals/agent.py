@@ -14,20 +14,20 @@ from typing import Any
 import msgspec
 from msgspec.structs import replace
 
-import exactring.cluster.intervals.runner  # noqa: F401 (the forks share its kernels)
+import exactring.replay.intervals.runner  # noqa: F401 (the forks share its kernels)
 from exactring.cluster.client import UnavailableError
-from exactring.cluster.intervals.client import IntervalClient
-from exactring.cluster.intervals.handover_service import HandoverService
-from exactring.cluster.intervals.messages import Assignment, MachineReport, Reply, Task, TaskReport
-from exactring.cluster.intervals.runner_process import (
+from exactring.cluster.processes import Child, ProcessGroup
+from exactring.cluster.settings import WorkerSettings
+from exactring.errors import ExactringError, InputError
+from exactring.replay.intervals.client import IntervalClient
+from exactring.replay.intervals.handover_service import HandoverService
+from exactring.replay.intervals.messages import Assignment, MachineReport, Reply, Task, TaskReport
+from exactring.replay.intervals.runner_process import (
     MAX_SILENT_TIME_S,
     RunnerArguments,
     execute_new_interpreter,
     run_assignment,
 )
-from exactring.cluster.processes import Child, ProcessGroup
-from exactring.cluster.settings import WorkerSettings
-from exactring.errors import ExactringError, InputError
 from exactring.storage.checkpoints.store import CheckpointStore
 from exactring.storage.commit_record import MachineId
 from exactring.storage.directories.history import HistoryStore

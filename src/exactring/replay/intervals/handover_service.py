@@ -13,8 +13,6 @@ from contextlib import suppress
 from functools import partial
 
 from exactring.cluster import protocol
-from exactring.cluster.intervals.client import IntervalClient
-from exactring.cluster.intervals.messages import PeerReply, PeerReport
 from exactring.cluster.machine.handover.final_attempts import RETRY_INTERVAL_S, finish_handover
 from exactring.cluster.network.credentials import load_tls_contexts
 from exactring.cluster.processes import HANDED_OVER_EXIT_CODE, UNRELEASED_EXIT_CODE, Child
@@ -26,6 +24,8 @@ from exactring.cluster.worker.resources import Resources
 from exactring.cluster.worker.training_thread import TrainingThread
 from exactring.errors import ExactringError, IncompleteCopyError
 from exactring.kernels.threads import ThreadPool
+from exactring.replay.intervals.client import IntervalClient
+from exactring.replay.intervals.messages import PeerReply, PeerReport
 from exactring.storage.commit_record import MachineId
 from exactring.storage.directories.run_switch import enter_directory
 

@@ -5,9 +5,9 @@ import time
 from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
 
-from exactring.cluster.intervals.messages import Snapshot
 from exactring.errors import InputError
 from exactring.kernels.threads import ThreadPool
+from exactring.replay.intervals.messages import Snapshot
 from exactring.step.local_trainer import LocalTrainer
 from exactring.storage.checkpoints.chunk_file import ChunkState
 from exactring.storage.checkpoints.manifest import hash_chunk_state

@@ -23,10 +23,6 @@ from exactring.cluster.coordinator.http_api import (
 from exactring.cluster.coordinator.liveness import monitor_liveness
 from exactring.cluster.coordinator.server import SHUTDOWN_TIMEOUT_S, open_coordinator
 from exactring.cluster.coordinator.storage import EventLog
-from exactring.cluster.intervals import messages
-from exactring.cluster.intervals.peer_directory import PeerDirectory
-from exactring.cluster.intervals.progress import ProgressStore
-from exactring.cluster.intervals.scheduler import Scheduler
 from exactring.cluster.network.credentials import load_http_server_context
 from exactring.cluster.protocol import MAX_MESSAGE_BYTES, PROTOCOL_VERSION, WORKER_PATH
 from exactring.cluster.settings import CoordinatorSettings
@@ -35,6 +31,10 @@ from exactring.errors import InputError
 from exactring.job.hashes import hash_job
 from exactring.object_store import StoreUnavailableError
 from exactring.object_store.transient_errors import is_transient_error
+from exactring.replay.intervals import messages
+from exactring.replay.intervals.peer_directory import PeerDirectory
+from exactring.replay.intervals.progress import ProgressStore
+from exactring.replay.intervals.scheduler import Scheduler
 from exactring.storage.checkpoints.manifest import split_hashes
 from exactring.storage.checkpoints.store import CheckpointStore
 from exactring.storage.directories.history import HistoryStore

@@ -12,10 +12,6 @@ import time
 from collections.abc import Callable
 from typing import Any
 
-from exactring.cluster.intervals.client import IntervalClient
-from exactring.cluster.intervals.loading import Result, TrainerLoader, retry_while_unavailable
-from exactring.cluster.intervals.messages import Assignment, Mismatch, TaskInput, TaskReport
-from exactring.cluster.intervals.snapshots import SnapshotWriter
 from exactring.cluster.settings import WorkerSettings
 from exactring.datasets.bitmap_cache import BitmapCache
 from exactring.datasets.source import open_source
@@ -23,6 +19,10 @@ from exactring.errors import InputError, OverflowRefusal
 from exactring.kernels.threads import ThreadPool
 from exactring.numerics.step_summary import StepSummary
 from exactring.object_store import parse_path
+from exactring.replay.intervals.client import IntervalClient
+from exactring.replay.intervals.loading import Result, TrainerLoader, retry_while_unavailable
+from exactring.replay.intervals.messages import Assignment, Mismatch, TaskInput, TaskReport
+from exactring.replay.intervals.snapshots import SnapshotWriter
 from exactring.step.ledger_entries import build_start_entry, build_step_entry
 from exactring.step.local_trainer import LocalTrainer
 from exactring.storage.checkpoints.store import CheckpointStore

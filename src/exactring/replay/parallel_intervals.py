@@ -3,7 +3,6 @@
 from dataclasses import replace
 from pathlib import Path
 
-from exactring.cluster.intervals.sizing import estimate_interval_bytes, is_faster_than_ring
 from exactring.cluster.launch.local_cluster import (
     MAX_THREAD_COUNT,
     MAX_WORKER_COUNT,
@@ -17,6 +16,7 @@ from exactring.cluster.settings import (
     ReplayedBundle,
     RunSettings,
 )
+from exactring.cluster.sizing import estimate_interval_bytes, is_faster_than_ring
 from exactring.errors import InputError
 from exactring.object_store import S3Path
 from exactring.storage.directories.run_directory import (
@@ -57,6 +57,7 @@ def plan_local_intervals(
         run=_add_intervals(run, bundle, max(1, count), is_one_host=True),
         worker_count=1,
         thread_count=min(max(1, thread_count), MAX_THREAD_COUNT),
+        launcher_module="exactring.replay.intervals.launcher_process",
     )
 
 

@@ -4,8 +4,8 @@ import msgspec
 from msgspec.structs import replace
 
 from exactring.cluster.client import Body, CoordinatorClient, UnavailableError
-from exactring.cluster.intervals import messages
 from exactring.cluster.protocol import PROTOCOL_VERSION
+from exactring.replay.intervals import messages
 from exactring.system.decoding import DECODE_ERRORS
 
 

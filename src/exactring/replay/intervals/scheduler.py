@@ -4,19 +4,19 @@ import math
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 
+from exactring.cluster import sizing
 from exactring.cluster.coordinator.done_delivery import ACKNOWLEDGEMENT_TIMEOUT_FACTOR
-from exactring.cluster.intervals import sizing
-from exactring.cluster.intervals.messages import (
+from exactring.cluster.settings import RunSettings
+from exactring.cluster.status import State
+from exactring.errors import ExactringError, InputError, MismatchError
+from exactring.replay.intervals.messages import (
     Assignment,
     MachineReport,
     Reply,
     Task,
     TaskReport,
 )
-from exactring.cluster.intervals.progress import MAX_ATTEMPT_COUNT, Interval, Progress
-from exactring.cluster.settings import RunSettings
-from exactring.cluster.status import State
-from exactring.errors import ExactringError, InputError, MismatchError
+from exactring.replay.intervals.progress import MAX_ATTEMPT_COUNT, Interval, Progress
 from exactring.storage.checkpoints.manifest import hash_manifest
 from exactring.storage.commit_record import CheckpointId
 

@@ -8,11 +8,11 @@ import msgspec
 from msgspec import Struct
 from msgspec.structs import replace
 
-from exactring.cluster.intervals.messages import Mismatch, Snapshot, Task
 from exactring.cluster.settings import RunSettings
 from exactring.errors import InputError
 from exactring.job.hashes import hash_job
 from exactring.job.spec import hash_json
+from exactring.replay.intervals.messages import Mismatch, Snapshot, Task
 from exactring.storage.checkpoints.chunk_file import ChunkState
 from exactring.storage.checkpoints.manifest import hash_manifest, split_hashes
 from exactring.storage.checkpoints.store import CheckpointStore

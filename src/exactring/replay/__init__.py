@@ -1,0 +1,1 @@
+"""Serial and parallel replay of a bundle."""
