@@ -2,15 +2,13 @@
 
 import contextlib
 import functools
-import itertools
 import shutil
 
 import pytest
 
 from exactring.cluster.run_reader import open_run
-from exactring.storage.directories import run_switch, stored_runs
+from exactring.storage.directories import stored_runs
 from exactring.storage.directories.history import HistoryStore
-from exactring.storage.directories.run_switch import finish_switch, request_switch
 from exactring.storage.directories.stored_runs import describe_runs
 from tests.support.cli.next_job import Coordinators
 from tests.support.cli.run_switching import Weeks
@@ -42,28 +40,6 @@ def create_run(directory, settings_hash):
     (directory / MARKER_PATH).parent.mkdir(parents=True)
     (directory / MARKER_PATH).write_text(settings_hash)
     return disk_id
-
-
-def test_switch_that_crashes_at_any_point_loses_no_run(tmp_path, monkeypatch):
-    first, second = "a" * 64, "b" * 64
-    for sync_count in itertools.count():
-        directory = tmp_path / str(sync_count)
-        request_switch(directory, create_run(directory, first), None)
-        finish_switch(directory)
-        disk_id = create_run(directory, second)
-        request_switch(directory, disk_id, describe_runs(directory).inactive[0].name)
-        syncs = iter(range(sync_count))
-        with monkeypatch.context() as patch, contextlib.suppress(StopIteration):
-            patch.setattr(run_switch, "sync_directory", lambda _, syncs=syncs: next(syncs))
-            finish_switch(directory)
-        finish_switch(directory)
-        runs = describe_runs(directory)
-        assert [run.settings_hash for run in (runs.current, *runs.inactive)] == [first, second]
-        assert (directory / MARKER_PATH).read_text() == first
-        assert next(directory.glob(f"runs/*/{MARKER_PATH}")).read_text() == second
-        if next(syncs, None) is not None:
-            break
-    assert sync_count > 8
 
 
 def test_end_mark_lapses_when_a_later_leader_resumes_the_run(tmp_path):

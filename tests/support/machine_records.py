@@ -2,7 +2,11 @@
 
 import json
 
-from exactring.storage.directories.machine_record import get_record_file, read_run_entry
+from exactring.storage.directories.machine_record import (
+    get_record_file,
+    read_machine_record,
+    read_run_entry,
+)
 
 
 def has_recorded_end(directory):
@@ -16,3 +20,11 @@ def delete_record_field(directory, name):
         return json.dumps({k: v for k, v in json.loads(value).items() if k != name}).encode()
 
     get_record_file(directory).update_value(delete_field)
+
+
+def read_directory_state(directory):
+    """Return the machine record, and the content of all other files except the locks."""
+    paths = (path for path in directory.rglob("*") if path.is_file() and path.suffix != ".lock")
+    paths = set(paths).difference(get_record_file(directory).paths)
+    files = {str(path.relative_to(directory)): path.read_bytes() for path in paths}
+    return read_machine_record(directory), files

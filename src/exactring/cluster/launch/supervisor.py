@@ -36,6 +36,7 @@ from exactring.cluster.processes import (
     raise_open_file_limit,
 )
 from exactring.cluster.settings import WorkerSettings
+from exactring.compat.directories.migration import migrate_directory
 from exactring.errors import ExactringError, InputError
 from exactring.object_store import RequestRefusedError, StoreUnavailableError
 from exactring.object_store.transient_errors import reclassify_disk_faults
@@ -162,11 +163,19 @@ def _replay_intervals(settings: WorkerSettings, read_timeout_s: Callable[[], flo
 
 
 def lock_data_directory(directory: Path, timeout_s: float = LOCK_TIMEOUT_S) -> DirectoryLock:
-    """Lock directory, and delete the unfinished files of workers that were killed."""
+    """Lock and migrate directory, and delete the unfinished files of workers that were killed."""
     lock = DirectoryLock(directory, timeout_s)
     for suffix in (".chunks", ".manifest"):
         for path in directory.glob(f"checkpoints/step-*/.*{suffix}*{TEMPORARY_SUFFIX}"):
             path.unlink(missing_ok=True)
+
+    def free_space() -> None:
+        load_worker()
+        from exactring.cluster.worker.engine import delete_caches
+
+        delete_caches(directory)
+
+    migrate_directory(directory, free_space)
     return lock
 
 

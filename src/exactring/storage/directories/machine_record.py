@@ -2,6 +2,7 @@
 
 from collections.abc import Callable
 from pathlib import Path
+from typing import Self
 
 import msgspec
 from msgspec import Struct
@@ -74,6 +75,19 @@ class MachineRecord(Struct, frozen=True, kw_only=True):
     worker_ports: dict[int, int] = {}  # by worker index
     peers: PeerList | None = None
 
+    def get_run_entry(self, name: str | None) -> RunEntry:
+        """name is that of an inactive run, or None for the current one."""
+        return self.current_run if name is None else self.inactive_runs.get(name, RunEntry())
+
+    def replace_run_entry(self, name: str | None, entry: RunEntry) -> Self:
+        if name is None:
+            return replace(self, current_run=entry)
+        return replace(self, inactive_runs=self.inactive_runs | {name: entry})
+
+    def add_deleted_runs(self, runs: dict[str, DeletedRun]) -> Self:
+        newest = {key: max(run, self.deleted_runs.get(key, run)) for key, run in runs.items()}
+        return replace(self, deleted_runs=self.deleted_runs | newest)
+
 
 class _Header(Struct):
     format_version: int
@@ -113,7 +127,7 @@ def repair_machine_record(directory: Path) -> None:
 def read_run_entry(path: Path) -> RunEntry:
     """path is a data directory, or one of its inactive runs."""
     directory, name = split_run_path(path)
-    return _get_run_entry(read_machine_record(directory), name)
+    return read_machine_record(directory).get_run_entry(name)
 
 
 def update_run_entry(path: Path, update: Callable[[RunEntry], RunEntry]) -> None:
@@ -121,10 +135,7 @@ def update_run_entry(path: Path, update: Callable[[RunEntry], RunEntry]) -> None
     directory, name = split_run_path(path)
 
     def update_record(record: MachineRecord) -> MachineRecord:
-        entry = update(_get_run_entry(record, name))
-        if name is None:
-            return replace(record, current_run=entry)
-        return replace(record, inactive_runs=record.inactive_runs | {name: entry})
+        return record.replace_run_entry(name, update(record.get_run_entry(name)))
 
     update_machine_record(directory, update_record)
 
@@ -132,10 +143,6 @@ def update_run_entry(path: Path, update: Callable[[RunEntry], RunEntry]) -> None
 def store_worker_port(directory: Path, worker_index: int, port: int) -> None:
     ports = {worker_index: port}
     update_machine_record(directory, lambda r: replace(r, worker_ports=r.worker_ports | ports))
-
-
-def _get_run_entry(record: MachineRecord, name: str | None) -> RunEntry:
-    return record.current_run if name is None else record.inactive_runs.get(name, RunEntry())
 
 
 def _decode_record(directory: Path, value: bytes | None) -> MachineRecord:
@@ -156,7 +163,7 @@ def _assert_monotonicity(previous: MachineRecord, record: MachineRecord) -> None
         assert record.switch in (None, previous.switch), f"{previous.switch=} is replaced midway"
         return
     for name in (None, *previous.inactive_runs):
-        old, new = _get_run_entry(previous, name), _get_run_entry(record, name)
+        old, new = previous.get_run_entry(name), record.get_run_entry(name)
         if new != RunEntry():  # an empty entry says that the run's files are gone
             assert new.ended_epoch >= old.ended_epoch, f"ended_epoch of run {name=} decreases"
             assert new.trained_epoch >= old.trained_epoch, f"trained_epoch of run {name=} decreases"

@@ -84,9 +84,8 @@ def _record_deletion(directory: Path, path: Path) -> bool:
     runs: dict[str, DeletedRun] = {}
 
     def add_runs(record: MachineRecord) -> MachineRecord:
-        newest = {key: max(run, record.deleted_runs.get(key, run)) for key, run in runs.items()}
         entries = {name: item for name, item in record.inactive_runs.items() if name != path.name}
-        return replace(record, deleted_runs=record.deleted_runs | newest, inactive_runs=entries)
+        return replace(record.add_deleted_runs(runs), inactive_runs=entries)
 
     try:
         if record := store.read_published_record():

@@ -10,10 +10,9 @@ from exactring.errors import InputError
 from exactring.storage.commit_record import CommitRecord, Membership, RestoreMarker, VoteTransfer
 from exactring.storage.directories.blobs import Blob, DamagedHistoryError
 from exactring.storage.directories.restore_markers import create_marker, delete_markers, is_restored
+from exactring.storage.directories.run_paths import DIRECTORY_VERSION
 from exactring.system.decoding import DECODE_ERRORS
 from exactring.system.files import sync_directory, write_durably
-
-FORMAT_VERSION = 1
 
 
 class HistoryState(msgspec.Struct, frozen=True, kw_only=True):
@@ -47,7 +46,7 @@ class StateFile:
             envelope = msgspec.json.decode(path.read_bytes(), type=_Envelope)
             if zlib.crc32(envelope.state, envelope.format_version) != envelope.checksum:
                 raise DamagedHistoryError(f"{path} does not match its checksum")
-            if envelope.format_version != FORMAT_VERSION:
+            if envelope.format_version > DIRECTORY_VERSION:
                 raise InputError(f"{path} has format {envelope.format_version}, of a newer release")
             state = msgspec.json.decode(envelope.state, type=HistoryState)
         except (FileNotFoundError, NotADirectoryError, *DECODE_ERRORS) as error:
@@ -92,7 +91,7 @@ class StateFile:
     def write_state(self, state: HistoryState) -> None:
         content = msgspec.json.encode(state)
         envelope = _Envelope(
-            FORMAT_VERSION, zlib.crc32(content, FORMAT_VERSION), msgspec.Raw(content)
+            DIRECTORY_VERSION, zlib.crc32(content, DIRECTORY_VERSION), msgspec.Raw(content)
         )
         write_durably(self.path, msgspec.json.encode(envelope))
         self._durable_state = state

@@ -1,0 +1,1 @@
+"""Converting the data directories of earlier releases."""
