@@ -29,6 +29,8 @@ def use_small_buffers(monkeypatch):
         "ingest.encode.records_file._MIN_SEALED_BYTES": 2000,
         "compat.readers.fitting.schema.INFERENCE_ROW_COUNT": 120,
         "datasets.pages.MAX_GROUP_COUNT": 3,
+        "datasets.pages.FORMAT_3_MAX_GROUP_COUNT": 3,
+        "datasets.pages._MIN_PAGE_TO_PATH_RATIO": 0,
         "datasets.pages.MAX_PAGE_BYTES": 64,
     }.items():
         monkeypatch.setattr(f"exactring.{name}", value)

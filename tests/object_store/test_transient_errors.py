@@ -143,7 +143,7 @@ def test_a_read_that_fails_once_is_repeated(job):
     source, indices = DatasetSource(job.parent / "dataset", None), np.arange(0, 300, 7)
     expected = source.read_batch(indices)
     with open(os.devnull, "wb") as unreadable:
-        os.dup2(unreadable.fileno(), source._descriptor)
+        os.dup2(unreadable.fileno(), source._files.extents[0, 1])
     assert_batches_equal(source.read_batch(indices), expected)
 
 

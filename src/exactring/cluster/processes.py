@@ -4,7 +4,6 @@ import ctypes
 import errno
 import logging
 import os
-import resource
 import signal
 import subprocess
 import sys
@@ -174,12 +173,6 @@ def exit_with_parent(parent_pid: int) -> None:
         raise OSError(ctypes.get_errno(), "prctl(PR_SET_PDEATHSIG) failed")
     if os.getppid() != parent_pid:  # it died before the prctl
         os._exit(FAILURE_EXIT_CODE)
-
-
-def raise_open_file_limit() -> None:
-    """Allow a socket per worker: the usual soft limit is 1,024."""
-    _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
-    resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
 
 
 def lacks_descriptors() -> bool:

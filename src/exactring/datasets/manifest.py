@@ -22,7 +22,7 @@ from exactring.job.spec import (
 )
 from exactring.system.decoding import DECODE_ERRORS
 
-DATASET_FORMAT_VERSIONS = (1, 2, 3)
+DATASET_FORMAT_VERSIONS = (1, 2, 3, 4)
 DEFAULT_FORMAT_VERSION = 3
 MANIFEST_NAME = "manifest.json"
 RECORDS_NAME = "records.bin"
@@ -33,8 +33,10 @@ _MAX_MEAN_KEY_BYTES = 4096
 MISSING_CATEGORY = 0
 OTHER_CATEGORY = 1  # a key that is not in the vocabulary
 RESERVED_CATEGORY_COUNT = 2
+MAX_TARGET_COUNT = 256
 
 ColumnKind = Literal["number", "date", "text"]
+KeyType = Literal["text", "integer", "number", "day", "instant"]
 PercentMode = Literal["points", "fraction"]
 Level = Annotated[int, Meta(ge=-127, le=127)]
 Share = Annotated[float, Meta(ge=0, le=1)]
@@ -80,9 +82,44 @@ class KeyColumn(Spec, frozen=True, kw_only=True):
     """A column that is kept as text, so that exclusions can refer to its values."""
 
     name: str
-    file_hash: str
+    file_hash: str  # from format 4 on, of the index of the file's blocks
     # With it, a job's values are compared exactly. Without it, as in reader versions 1 to 3.
     kind: ColumnKind | UnsetType = UNSET
+    type: KeyType | UnsetType = UNSET  # replaces kind from format 4 on
+
+
+class Target(Spec, frozen=True, kw_only=True, omit_defaults=True):
+    """A column of the target matrix.
+
+    A hazard is 1 if column has event and the duration is in interval. It is masked unless the
+    record was at risk at the start of interval, and its outcome in interval is known.
+    """
+
+    name: str
+    kind: Literal["binary", "fraction", "hazard"]
+    column: str
+    positive_labels: tuple[str, ...] = ()
+    negative_labels: tuple[str, ...] = ()
+    duration_column: str | None = None
+    event: str | None = None
+    interval: tuple[float, float] | None = None  # above the previous horizon, up to its own
+
+    def __post_init__(self) -> None:
+        fields = self.duration_column, self.event, self.interval
+        if any((field is None) == (self.kind == "hazard") for field in fields):
+            raise ValueError(
+                f"target {self.name!r} has kind {self.kind!r}, but duration_column, event and "
+                "interval are set exactly for kind 'hazard'"
+            )
+
+
+class TargetTotals(Spec, frozen=True, kw_only=True):
+    """Sums over the included records in which a target is not masked, of the stored integers."""
+
+    record_count: Index
+    value_sum: Index
+    weight_sum: Index
+    weighted_value_sum: int
 
 
 class Preprocessing(Spec, frozen=True, kw_only=True):
@@ -95,6 +132,10 @@ class Preprocessing(Spec, frozen=True, kw_only=True):
     numeric_columns: tuple[NumericColumn, ...]
     categorical_columns: tuple[CategoricalColumn, ...]
     negative_labels: tuple[str, ...] | UnsetType = UNSET  # all others, if positive_labels has any
+    # Format 4, for anything but one binary label. label is then the column of the first target.
+    targets: (
+        Annotated[tuple[Target, ...], Meta(min_length=1, max_length=MAX_TARGET_COUNT)] | UnsetType
+    ) = UNSET
 
     def index_numeric_columns(self) -> dict[str, int]:
         return {column.name: index for index, column in enumerate(self.numeric_columns)}
@@ -114,8 +155,14 @@ class Manifest(Spec, frozen=True, kw_only=True):
     preprocessing: Preprocessing
     weight_sums: tuple[Index, Index] | UnsetType = UNSET  # of the included negatives and positives
     excluded_records: RecordSet | UnsetType = UNSET  # a bitmap, instead of too many excluded_ranges
+    target_totals: tuple[TargetTotals, ...] | UnsetType = UNSET  # of preprocessing.targets
 
     def __post_init__(self) -> None:
+        names = [target.name for target in self.preprocessing.targets or ()]
+        if names and (self.format_version < 4 or len(names) > MAX_TARGET_COUNT):
+            raise ValueError(f"format {self.format_version} cannot have {len(names)} targets")
+        if not len(names) == len(set(names)) == len(self.target_totals or ()):
+            raise ValueError(f"the targets {names} must differ, and each needs its target_totals")
         if self.positive_count > self.record_count:
             raise ValueError(f"positive_count = {self.positive_count} exceeds record_count")
         bounds = [*itertools.chain.from_iterable(self.excluded_ranges), self.record_count]
@@ -225,7 +272,15 @@ def list_preprocessing_files(manifest: Manifest) -> dict[str, str]:
 
 
 def read_data_summary(dataset_path: Path) -> DataSummary:
+    """Raises InputError for a dataset that no numerics version of this release can train."""
     manifest = read_manifest(dataset_path)
+    if targets := manifest.preprocessing.targets:
+        names = ", ".join(f"{target.name!r} ({target.kind})" for target in targets[:3])
+        raise InputError(
+            f"dataset {dataset_path} has a matrix of {len(targets)} target(s), starting with "
+            f"{names}, but numerics versions 1 and 2 train one binary label without a mask; "
+            "prepare it with one --label"
+        )
     columns = manifest.preprocessing.categorical_columns
     ranges, records = manifest.excluded_ranges, manifest.excluded_records
     if len(ranges) > MAX_LISTED_RANGE_COUNT:

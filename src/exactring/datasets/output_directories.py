@@ -28,8 +28,8 @@ def list_content(directory: Path) -> list[Path]:
 
 
 def move_content(staging: Path, target: Path, last_name: str) -> None:
-    """Replace the entries of target by those of staging. last_name appears durably last."""
-    for path in sorted(staging.iterdir(), key=lambda path: path.name == last_name):
+    """Move the entries of staging to target, in sorted order. last_name appears durably last."""
+    for path in sorted(staging.iterdir(), key=lambda path: (path.name == last_name, path.name)):
         if path.is_dir():
             shutil.rmtree(target / path.name, ignore_errors=True)
         elif path.name == last_name:

@@ -8,12 +8,15 @@ from typing import NamedTuple
 
 import numpy as np
 
-from exactring.datasets.manifest import Preprocessing
+from exactring.datasets.manifest import Preprocessing, Target
+from exactring.datasets.targets import count_target_bytes, pack_targets
 from exactring.job.arrays import Batch, Bytes
 from exactring.kernels.sha256 import DIGEST_BYTES, hash_messages
 
-MAX_PAGE_BYTES = 1024  # unless one record is larger
-MAX_GROUP_COUNT = 1 << 16  # bounds the roots that each worker keeps in memory to 2 MiB
+MAX_PAGE_BYTES = 1024  # unless one record is larger, or _MIN_PAGE_TO_PATH_RATIO needs more
+MAX_GROUP_COUNT = 1 << 20  # bounds the roots that each worker keeps in memory to 32 MiB
+FORMAT_3_MAX_GROUP_COUNT = 1 << 16  # also of formats 1 and 2
+_MIN_PAGE_TO_PATH_RATIO = 8  # from format 4 on (journal/dataset-format-4.md)
 WEIGHT_BYTES = 2
 
 
@@ -25,6 +28,7 @@ class PageLayout(NamedTuple):
     record_bytes: int
     page_shift: int  # a page has 2**page_shift records
     tree_depth: int  # a group has 2**tree_depth pages
+    targets: tuple[Target, ...] = ()  # empty for one binary label
 
     @property
     def page_bytes(self) -> int:
@@ -51,18 +55,23 @@ class PageLayout(NamedTuple):
         return self.page_count * self.stored_page_bytes
 
 
-def plan_pages(preprocessing: Preprocessing, record_count: int) -> PageLayout:
+def plan_pages(preprocessing: Preprocessing, record_count: int, format_version: int) -> PageLayout:
     numeric_count = len(preprocessing.numeric_columns)
     widths = tuple(
         ((column.cardinality - 1).bit_length() + 7) // 8
         for column in preprocessing.categorical_columns
     )
-    has_weights = preprocessing.weight is not None
-    record_bytes = numeric_count + sum(widths) + 1 + WEIGHT_BYTES * has_weights
-    page_shift = max(1, MAX_PAGE_BYTES // record_bytes).bit_length() - 1
-    tree_depth = (((record_count - 1) >> page_shift) // MAX_GROUP_COUNT).bit_length()
+    has_weights, targets = preprocessing.weight is not None, preprocessing.targets or ()
+    record_bytes = numeric_count + sum(widths) + count_target_bytes(targets)
+    record_bytes += WEIGHT_BYTES * has_weights
+    shift = max(1, MAX_PAGE_BYTES // record_bytes).bit_length() - 1
+    max_group_count = MAX_GROUP_COUNT if format_version > 3 else FORMAT_3_MAX_GROUP_COUNT
+    depth = (((record_count - 1) >> shift) // max_group_count).bit_length()
+    if format_version > 3:
+        while record_bytes << shift < _MIN_PAGE_TO_PATH_RATIO * depth * DIGEST_BYTES:
+            shift, depth = shift + 1, depth - 1
     return PageLayout(
-        record_count, numeric_count, widths, has_weights, record_bytes, page_shift, tree_depth
+        record_count, numeric_count, widths, has_weights, record_bytes, shift, depth, targets
     )
 
 
@@ -75,7 +84,8 @@ def pack_records(layout: PageLayout, batch: Batch) -> Bytes:
         for column, width in enumerate(layout.category_widths)
         for byte in range(width)
     ]
-    fields = [batch.levels.view(np.uint8), category_bytes[:, kept_bytes], batch.labels[:, None]]
+    labels = pack_targets(layout.targets, batch.labels) if layout.targets else batch.labels[:, None]
+    fields = [batch.levels.view(np.uint8), category_bytes[:, kept_bytes], labels]
     if layout.has_weights:
         fields.append(batch.weights.astype("<u2").view(np.uint8).reshape(row_count, WEIGHT_BYTES))
     return np.hstack(fields)

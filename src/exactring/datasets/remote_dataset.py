@@ -5,14 +5,15 @@ from pathlib import Path
 import numpy as np
 
 from exactring.datasets.batches import check_indices
-from exactring.datasets.dataset import PageReader, PageTable, check_file_size
+from exactring.datasets.dataset import PageReader, PageTable
 from exactring.datasets.manifest import RECORDS_NAME
+from exactring.datasets.parts import PARTS_NAME, DatasetFile, check_file_size, locate_file
 from exactring.errors import InputError
 from exactring.job.arrays import Batch, Bytes, Int64Array
 from exactring.kernels.task_queue import NO_THREAD_STATE
 from exactring.object_store import S3Path
 from exactring.object_store.client import READ_LIMITS, RequestLimits
-from exactring.object_store.operations import ObjectVersion, read_range, read_version
+from exactring.object_store.operations import ObjectVersion, read_version
 from exactring.system.background import ThreadExecutor
 
 _MAX_GAP_BYTES = 256 << 10  # reading through a smaller gap is cheaper than another request
@@ -30,6 +31,7 @@ class RemoteDataset:
     def __init__(self, directory: Path, reader: PageReader) -> None:
         self.reader, self.records_path = reader, directory / RECORDS_NAME
         self._directory = directory
+        self._records: DatasetFile | None = None
         self._version: ObjectVersion | None = None
 
     def read_batch(self, indices: Int64Array, thread_state_address: int = NO_THREAD_STATE) -> Batch:
@@ -44,11 +46,14 @@ class RemoteDataset:
         bad_pages: set[int] = set()
         while (bad_page := self._download_pages(table)) is not None:
             if bad_page in bad_pages:
-                raise self.reader.build_page_error(self.records_path, bad_page)
+                offset = bad_page * self.reader.layout.stored_page_bytes
+                raise self.reader.build_page_error(self._get_records().get_path(offset), bad_page)
+            self._records = None  # a repeated `prepare` may have written other parts
             bad_pages.add(bad_page)
 
     def _download_pages(self, table: PageTable) -> int | None:
         """Fill table, and return the first page that differs from its hash."""
+        self._get_records()  # once, not in each thread
         offsets = table.page_numbers * self.reader.layout.stored_page_bytes
         is_cut = (np.diff(offsets) > _MAX_GAP_BYTES) | (np.diff(offsets // MAX_REQUEST_BYTES) > 0)
         cuts = np.flatnonzero(is_cut) + 1
@@ -58,24 +63,32 @@ class RemoteDataset:
             list(executor.map(self._read_ranges, filter(None, groups) if len(offsets) else ()))
         return self.reader.find_bad_page(table)
 
-    def check_records(self, limits: RequestLimits = READ_LIMITS) -> ObjectVersion:
-        """Ask the store for the records' object, which must have the expected size."""
-        self._version = None
+    def check_records(self, limits: RequestLimits = READ_LIMITS) -> DatasetFile:
+        """Ask the store for the records' object, which must have the expected size, or parts."""
+        records, self._records = self._records, None
         version = read_records_version(self._directory, limits)
-        check_file_size(self.records_path, version.st_size, self.reader.layout.file_bytes)
-        # Any version will do, since each page is verified.
-        self._version = version = version._replace(etag="")
-        return version
+        byte_count = self.reader.layout.file_bytes
+        if version.name.key.endswith(RECORDS_NAME):
+            check_file_size(self.records_path, version.st_size, byte_count)
+            records = DatasetFile(self.records_path, byte_count)
+        elif records is None or version != self._version:
+            records = locate_file(self.records_path, byte_count)
+        self._records, self._version = records, version
+        return records
 
     def read_pages(self, page_numbers: range) -> Bytes:
-        """Return consecutive pages from one request, without verifying them."""
+        """Return consecutive pages, with one request for each file, without verifying them."""
         page_bytes = self.reader.layout.stored_page_bytes
-        version, offset = self._version or self.check_records(), page_numbers.start * page_bytes
+        byte_range = page_numbers.start * page_bytes, len(page_numbers) * page_bytes
+        records = self._get_records()
         try:
-            content = read_range(version, offset, len(page_numbers) * page_bytes)
-        except FileNotFoundError as error:
-            raise InputError(f"cannot read dataset file: {error}") from error
+            content = records.read_range(*byte_range)
+        except InputError:  # a repeated `prepare` may have written other parts
+            content = self.check_records().read_range(*byte_range)
         return np.frombuffer(content, np.uint8).reshape(-1, page_bytes)
+
+    def _get_records(self) -> DatasetFile:
+        return self._records or self.check_records()
 
     def _read_ranges(self, parts: list[PageTable]) -> None:
         for page_numbers, pages in parts:
@@ -84,9 +97,12 @@ class RemoteDataset:
 
 
 def read_records_version(directory: Path, limits: RequestLimits) -> ObjectVersion:
-    """Raises InputError if the dataset has no records, or StoreUnavailableError."""
-    path = directory / RECORDS_NAME
-    assert isinstance(path, S3Path)
-    if (version := read_version(path.object_name, limits)) is None:
-        raise InputError(f"cannot read dataset file: {path} does not exist")
-    return version
+    """Return that of the records or of the table of their parts.
+
+    Raises InputError if the dataset has neither, or StoreUnavailableError.
+    """
+    assert isinstance(directory, S3Path)
+    for name in (RECORDS_NAME, PARTS_NAME):
+        if version := read_version((directory / name).object_name, limits):
+            return version
+    raise InputError(f"cannot read dataset file: {directory / RECORDS_NAME} does not exist")

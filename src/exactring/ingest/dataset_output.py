@@ -5,8 +5,8 @@ import os
 import re
 import shutil
 import tempfile
-from collections.abc import Iterator
-from contextlib import closing, contextmanager
+from collections.abc import Iterator, Set
+from contextlib import closing, contextmanager, suppress
 from pathlib import Path
 
 from exactring.datasets.bundle_files import check_outside_bundles
@@ -17,8 +17,10 @@ from exactring.datasets.output_directories import (
     move_content,
     needs_inner_staging,
 )
+from exactring.datasets.parts import PART_NAME_PATTERN, list_part_names
 from exactring.errors import InputError
 from exactring.object_store import S3Path, StoreUnavailableError
+from exactring.object_store.client import open_client
 from exactring.object_store.exclusive_upload import DirectoryUpload
 from exactring.system.files import create_directory, sync_directory
 from exactring.system.locks import DirectoryLock
@@ -27,9 +29,11 @@ STAGED_DATASET_NAME = "dataset"
 CHECKPOINT_NAME = "checkpoint"  # in the staging directory, once it has work to resume
 _IO_ERRORS = OSError, StoreUnavailableError
 _DATASET_FILE_NAME = re.compile(
-    r"(records|index)\.bin|(vocabulary|keys)-\d+\.txt|(notation|lineage|distributions)\.json"
-    r"|(exclusions|checksums)\.json|excluded-[0-9a-f]{64}\.bin"
+    r"(records|index)\.bin|(vocabulary|keys)-\d+\.txt|keys-\d+\.index"
+    r"|(notation|schema|lineage|distributions|exclusions|parts|checksums)\.json"
+    r"|(excluded|exclusions)-[0-9a-f]{64}\.bin"
 )
+_PART_NAME = re.compile(PART_NAME_PATTERN)
 
 
 @contextmanager
@@ -44,24 +48,17 @@ def stage_dataset(output: Path) -> Iterator[Path]:
         check_dataset_output(output)
         with _lock_staging(target) as root:
             yield root
-            staging = root / STAGED_DATASET_NAME
-            if isinstance(target, S3Path):
-                _check_existing_dataset(output, staging)
-                names = INDEX_NAME, MANIFEST_NAME
-                DirectoryUpload(staging, target, *names, _DATASET_FILE_NAME).upload_files()
-                return
-            if _check_existing_dataset(output, staging) or root.parent == target:
-                for path in list(target.iterdir()):  # such as a withdrawn exclusion's file
-                    is_absent = not (staging / path.name).exists()
-                    if is_absent and _DATASET_FILE_NAME.fullmatch(path.name):
-                        path.unlink()
-                move_content(staging, target, MANIFEST_NAME)
-                return
-            staging.rename(target)
-            sync_directory(target)
-            sync_directory(target.parent)
+            if isinstance(output, S3Path):
+                _upload_dataset(root / STAGED_DATASET_NAME, output)
+            else:
+                _move_dataset(root / STAGED_DATASET_NAME, output)
     except OSError as error:
         raise InputError(f"cannot write --output {output}: {error}") from error
+
+
+def get_part_directory(output: Path, staging_root: Path) -> Path:
+    """Return where tasks store parts. For an object store that is output itself."""
+    return output.resolve() if isinstance(output, S3Path) else staging_root / STAGED_DATASET_NAME
 
 
 def check_dataset_output(output: Path) -> None:
@@ -74,6 +71,41 @@ def check_dataset_output(output: Path) -> None:
         raise InputError(f"cannot write --output {output}: {error}") from error
 
 
+def _move_dataset(staging: Path, output: Path) -> None:
+    target = output.resolve()
+    _delete_other_files(staging, _PART_NAME, list_part_names(staging))
+    if _check_existing_dataset(output, staging) or staging.parent.parent == target:
+        names = {path.name for path in staging.iterdir()}
+        _delete_other_files(target, _DATASET_FILE_NAME, names)  # such as a withdrawn exclusion's
+        move_content(staging, target, MANIFEST_NAME)
+        _delete_other_files(target, _PART_NAME, names)
+    else:
+        staging.rename(target)
+        sync_directory(target)
+        sync_directory(target.parent)
+
+
+def _delete_other_files(directory: Path, pattern: re.Pattern[str], kept_names: Set[str]) -> None:
+    for path in list(directory.iterdir()):
+        if pattern.fullmatch(path.name) and path.name not in kept_names:
+            path.unlink()
+
+
+def _upload_dataset(staging: Path, output: S3Path) -> None:
+    """Parts are deleted only beside a manifest: before that, another command may commit them."""
+    target, part_names = output.resolve(), list_part_names(staging)
+    upload = DirectoryUpload(staging, target, INDEX_NAME, MANIFEST_NAME, _DATASET_FILE_NAME)
+    try:
+        _check_existing_dataset(output, staging)
+    except InputError:
+        with suppress(InputError, StoreUnavailableError):
+            for name in part_names - list_part_names(target):
+                (target / name).unlink()
+        raise
+    upload.upload_files(part_names)
+    upload.delete_leftovers(_PART_NAME, part_names)
+
+
 @contextmanager
 def _lock_staging(target: Path) -> Iterator[Path]:
     """Yield the directory in which every command stages target.
@@ -81,7 +113,9 @@ def _lock_staging(target: Path) -> Iterator[Path]:
     It outlives an interruption or an I/O error if it has a checkpoint, but no other outcome.
     """
     if isinstance(target, S3Path):
-        digest = hashlib.sha256(f"{os.getuid()} {target}".encode()).hexdigest()
+        with open_client(str(target)) as client:  # another server may have the same bucket
+            identity = f"{os.getuid()} {client.meta.endpoint_url} {target}"
+        digest = hashlib.sha256(identity.encode()).hexdigest()
         root = Path(tempfile.gettempdir(), f"exactring-{digest[:16]}.partial")
     elif needs_inner_staging(target):
         root = target / INNER_STAGING_NAME
@@ -108,7 +142,8 @@ def _has_other_content(target: Path) -> bool:
         return target.is_nonempty_object() if isinstance(target, S3Path) else target.exists()
     paths = list(target.iterdir()) if isinstance(target, S3Path) else list_content(target)
     if isinstance(target, S3Path) or (target / INNER_STAGING_NAME).is_dir():
-        return not all(_DATASET_FILE_NAME.fullmatch(path.name) for path in paths)
+        names = (path.name for path in paths if not _PART_NAME.fullmatch(path.name))
+        return not all(map(_DATASET_FILE_NAME.fullmatch, names))
     return bool(paths)
 
 

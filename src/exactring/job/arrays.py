@@ -20,7 +20,7 @@ class Batch(NamedTuple):
 
     levels: Int8Array  # (rows, numeric columns): quantile level -127..127, or MISSING_LEVEL
     categories: Int32Array  # (rows, categorical columns): row inside the column's own table
-    labels: Bytes  # 0 or 1
+    labels: NDArray[Any]  # uint8, 0 or 1; or the target matrix of datasets/targets.py
     weights: Int32Array  # 0..MAX_SAMPLE_WEIGHT; UNIT_SAMPLE_WEIGHT without a weight column
 
 

@@ -10,7 +10,7 @@ import contextlib
 import re
 import tempfile
 import uuid
-from collections.abc import Callable
+from collections.abc import Callable, Set
 from pathlib import Path
 
 from exactring.errors import InputError
@@ -37,6 +37,17 @@ def upload_output_file(path: S3Path, source: Path, is_exclusive: bool) -> None:
     _upload_conditionally(path, source, writer, check_absence)
 
 
+def upload_immutable_file(path: S3Path, source: Path) -> None:
+    """Upload to a name that identifies the content. An intact object is never replaced."""
+
+    def check_absence() -> None:
+        if (version := operations.read_version(path.object_name)) and _has_content(version, source):
+            raise FileExistsError("the object exists")
+
+    with contextlib.suppress(FileExistsError):
+        _upload_conditionally(path, source, uuid.uuid4().hex, check_absence)
+
+
 class DirectoryUpload:
     """Uploads the files below source to target.
 
@@ -57,9 +68,13 @@ class DirectoryUpload:
         paths = (path for path in source.rglob("*") if path.is_file())
         self._names = {path.relative_to(source).as_posix() for path in paths}
 
-    def upload_files(self) -> None:
-        """Raises InputError if another command writes target, or has completed other content."""
+    def upload_files(self, stored_names: Set[str] = frozenset()) -> None:
+        """Raises InputError if another command writes target, or has completed other content.
+
+        Each of stored_names must be in target already, unless it is below source.
+        """
         self._claim_target()
+        self._check_stored_objects(stored_names - self._names)
         for name in sorted(self._names - {self._first_name, self._last_name}):
             self._upload_file(name, self._check_ownership)
             try:
@@ -69,10 +84,23 @@ class DirectoryUpload:
                 if self._has_other_result() and self._read_writer(name) == self._writer:
                     (self._target / name).unlink()
                 raise
-        self._delete_leftovers()
+        self.delete_leftovers(self._pattern, self._names)
         self._upload_file(self._last_name, self._check_ownership)
         for name in self._names:  # a store may ignore the conditions
             self._check_ownership(name)
+        self._check_stored_objects(stored_names)
+
+    def delete_leftovers(self, pattern: re.Pattern[str], kept_names: Set[str]) -> None:
+        for path in self._target.rglob("*"):
+            name = path.relative_to(self._target).as_posix()
+            if path.is_file() and pattern.fullmatch(name) and name not in kept_names:
+                self._check_ownership()
+                path.unlink()
+
+    def _check_stored_objects(self, names: Set[str]) -> None:
+        """A former owner deletes the objects that it does not need."""
+        if names and not names <= {path.name for path in self._target.iterdir()}:
+            raise self._build_conflict_error()
 
     def _claim_target(self) -> None:
         path, previous_content, previous_writer = self._target / self._first_name, b"", ""
@@ -95,13 +123,6 @@ class DirectoryUpload:
     def _has_other_result(self) -> bool:
         path, own_path = self._target / self._last_name, self._source / self._last_name
         return path.is_file() and path.read_bytes() != own_path.read_bytes()
-
-    def _delete_leftovers(self) -> None:
-        for path in self._target.rglob("*"):
-            name = path.relative_to(self._target).as_posix()
-            if path.is_file() and self._pattern.fullmatch(name) and name not in self._names:
-                self._check_ownership()
-                path.unlink()
 
     def _upload_file(self, name: str, check_state: Callable[[], None]) -> None:
         _upload_conditionally(self._target / name, self._source / name, self._writer, check_state)

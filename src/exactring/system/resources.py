@@ -39,6 +39,12 @@ def read_address_space_limit() -> int | None:
     return None if limit == resource.RLIM_INFINITY else limit
 
 
+def raise_open_file_limit() -> None:
+    """Allow a descriptor per worker or dataset part: the usual soft limit is 1,024."""
+    _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
+
+
 def _list_cgroup_directories(controller: str) -> Iterator[Path]:
     """Yield this process's cgroup for controller and its visible ancestors, whose limits apply."""
     cgroups: dict[str, PurePosixPath] = {}  # by controller; the key of cgroup v2 is empty

@@ -23,7 +23,6 @@ from exactring.cluster.coordinator.liveness import monitor_liveness
 from exactring.cluster.coordinator.storage import CoordinatorStorage, EventLog
 from exactring.cluster.network.addresses import choose_advertised_host, format_url, open_listener
 from exactring.cluster.network.credentials import check_listen_host, load_http_server_context
-from exactring.cluster.processes import raise_open_file_limit
 from exactring.cluster.protocol import Done
 from exactring.cluster.run_checks import check_archive_count, check_run_settings
 from exactring.cluster.settings import CoordinatorSettings, RunSettings
@@ -44,6 +43,7 @@ from exactring.storage.directories.run_directory import (
     write_cluster_info,
 )
 from exactring.system.locks import DirectoryLock, compute_directory_id
+from exactring.system.resources import raise_open_file_limit
 
 OUTCOME_ATTEMPT_COUNT = 3  # each lasts as long as the lease, so an outage ends the term first
 SHUTDOWN_TIMEOUT_S = 1.0

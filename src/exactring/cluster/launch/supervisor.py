@@ -33,7 +33,6 @@ from exactring.cluster.processes import (
     UNRELEASED_EXIT_CODE,
     Child,
     ProcessGroup,
-    raise_open_file_limit,
 )
 from exactring.cluster.settings import WorkerSettings
 from exactring.compat.directories.migration import migrate_directory
@@ -45,6 +44,7 @@ from exactring.storage.directories.run_directory import COORDINATOR_DIRECTORY, M
 from exactring.storage.directories.run_switch import is_switch_requested
 from exactring.system.files import TEMPORARY_SUFFIX
 from exactring.system.locks import LOCK_TIMEOUT_S, DirectoryLock
+from exactring.system.resources import raise_open_file_limit
 
 STOP_TIMEOUT_S = 120.0
 DONE_TIMEOUT_FACTOR = 2  # failure timeouts; then the other workers have missed the end of the job

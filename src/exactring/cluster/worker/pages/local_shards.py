@@ -1,40 +1,41 @@
 """Serving the shards of a local dataset to peers that read it from an object store."""
 
-import os
-from pathlib import Path
+from collections.abc import Callable
 from typing import NoReturn
 
 from exactring.cluster.network.chunk_transfer import DatasetRequest, PageRequest
 from exactring.cluster.worker.pages.page_requests import serve_requests
-from exactring.datasets.dataset import DatasetSource, PageReader, PageTable
+from exactring.datasets.dataset import DatasetSource, PageTable
 from exactring.datasets.remote_dataset import RemoteDataset
 from exactring.datasets.shard_cache import ShardCache
+from exactring.job.arrays import Bytes, Int64Array
 from exactring.object_store import StoreUnavailableError
 from exactring.transport.connection import Connection
 
 
 class _LocalShards(ShardCache):
-    """A read-only cache whose shards are all in the records file of the dataset in directory."""
+    """A read-only cache whose shards are all in the files of source."""
 
-    def __init__(self, directory: Path, reader: PageReader) -> None:
-        super().__init__(directory, RemoteDataset(directory, reader), 0)
+    def __init__(self, source: DatasetSource) -> None:
+        super().__init__(source.directory, RemoteDataset(source.directory, source.reader), 0)
+        self._source = source
 
     def list_cached_shards(self) -> set[int]:
         return set(range(self.shard_count))
 
+    def load_pages(self, page_numbers: Int64Array, check_store: Callable[[], None]) -> Bytes:
+        self._source.reopen_files()  # a peer asks for this after a failed or damaged read
+        return super().load_pages(page_numbers, check_store)
+
     def _read_shard(self, shard: int, table: PageTable) -> bool:
-        descriptor = os.open(self.dataset.records_path, os.O_RDONLY)
-        try:
-            return self.reader.load_pages(descriptor, 0, table)
-        finally:
-            os.close(descriptor)
+        return self._source.load_pages(table)
 
 
 def serve_local_shards(
     connection: Connection, request: PageRequest | DatasetRequest, source: DatasetSource
 ) -> NoReturn:
     """Like serve_requests. Peers assign shards to every computing machine, whatever its --data."""
-    serve_requests(connection, request, _LocalShards(*source.get_page_source()), _refuse_store)
+    serve_requests(connection, request, _LocalShards(source), _refuse_store)
 
 
 def _refuse_store() -> None:

@@ -6,10 +6,9 @@ from pathlib import Path
 from typing import NamedTuple
 
 import numpy as np
-from msgspec import UNSET, UnsetType
+from msgspec import UNSET
 
 from exactring.compat.readers.fitting.passes import Passes
-from exactring.datasets.bitmaps import get_bitmap_name
 from exactring.datasets.manifest import (
     INDEX_NAME,
     RECORDS_NAME,
@@ -21,14 +20,14 @@ from exactring.datasets.manifest import (
 from exactring.datasets.pages import pack_records, plan_pages
 from exactring.ingest.distributions.sample_indices import choose_sample_indices
 from exactring.ingest.encode.encoder import Encoder
+from exactring.ingest.encode.part_commit import write_bitmap
 from exactring.ingest.encode.records_file import RecordsFile
 from exactring.ingest.fit.checks.label_leaks import SAMPLE_ROW_COUNT
 from exactring.ingest.fit.parsed_rows import ParsedRows
 from exactring.ingest.keys.selected_records import SelectedRecords
 from exactring.ingest.sources.chunk import Mask
 from exactring.job.arrays import Batch, Bytes, Int64Array
-from exactring.job.spec import RecordSet
-from exactring.system.files import open_output, replace_durably, sync_file, write_durably
+from exactring.system.files import open_output, sync_file, write_durably
 
 _MAX_SAMPLE_PART_COUNT = 64  # a checkpoint has a fixed cost for each array
 
@@ -57,7 +56,7 @@ class DatasetWriter:
         self._passes, self._preprocessing, self._keys = passes, preprocessing, passes.keys
         self._directory = directory
         self._encoder = encoder
-        self._layout = plan_pages(preprocessing, record_count)
+        self._layout = plan_pages(preprocessing, record_count, passes.data.format_version)
         self._records = RecordsFile(directory / RECORDS_NAME, self._layout, passes.data.pool)
         self._excluded = SelectedRecords(record_count)
         self._positive_count = 0
@@ -97,7 +96,7 @@ class DatasetWriter:
             record_count=self._layout.record_count,
             positive_count=self._positive_count,
             excluded_ranges=tuple((start, stop) for start, stop in ranges.tolist()),
-            excluded_records=self._write_bitmap(),
+            excluded_records=write_bitmap(self._directory, self._excluded),
             index_hash=hashlib.sha256(roots).hexdigest(),
             key_columns=tuple(
                 KeyColumn(name=name, file_hash=digest.hexdigest(), kind=kind if is_exact else UNSET)
@@ -106,14 +105,6 @@ class DatasetWriter:
             preprocessing=self._preprocessing,
             weight_sums=(negative_sum, positive_sum) if has_weight_sums else UNSET,
         )
-
-    def _write_bitmap(self) -> RecordSet | UnsetType:
-        if self._excluded.bitmap is None:
-            return UNSET
-        records = self._excluded.describe_bitmap()
-        with replace_durably(self._directory / get_bitmap_name(str(records.bitmap_hash))) as file:
-            file.write(self._excluded.bitmap.data)
-        return records
 
     def _add_chunk(self, encoded: _EncodedChunk) -> None:
         self._positive_count += encoded.positive_count

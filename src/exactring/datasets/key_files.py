@@ -1,0 +1,84 @@
+"""The key files of format 4: one line of canonical text for each record, hashed in blocks."""
+
+import hashlib
+from collections.abc import Iterator
+from pathlib import Path
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from exactring.datasets.manifest import Manifest, get_keys_name, read_verified_file
+from exactring.datasets.parts import check_file_size, locate_file
+from exactring.errors import InputError
+
+BLOCK_RECORD_COUNT = 4096
+INDEX_ENTRY = np.dtype([("digest", "V32"), ("byte_count", "<i8")])  # of one block
+_READ_BLOCK_COUNT = 64
+
+
+def get_key_index_name(column_index: int) -> str:
+    return f"keys-{column_index}.index"
+
+
+def describe_block(lines: bytes | memoryview) -> bytes:
+    """Return the INDEX_ENTRY of a block."""
+    return hashlib.sha256(lines).digest() + len(lines).to_bytes(8, "little")
+
+
+class KeyFile:
+    """Key column column_index of the dataset in directory, which has manifest. Thread-safe."""
+
+    def __init__(self, directory: Path, manifest: Manifest, column_index: int) -> None:
+        path = directory / get_key_index_name(column_index)
+        index_bytes = -(-manifest.record_count // BLOCK_RECORD_COUNT) * INDEX_ENTRY.itemsize
+        index = read_verified_file(path, manifest.key_columns[column_index].file_hash, index_bytes)
+        check_file_size(path, len(index), index_bytes)
+        self._entries, self._record_count = np.frombuffer(index, INDEX_ENTRY), manifest.record_count
+        self._offsets = np.concatenate([[0], self._entries["byte_count"].cumsum()])
+        self._file = locate_file(directory / get_keys_name(column_index), int(self._offsets[-1]))
+
+    def iterate_keys(
+        self, start: int = 0, stop: int | None = None
+    ) -> Iterator[tuple[int, pa.Array]]:
+        """Yield the verified keys of the records from start to stop, each array with its index.
+
+        The arrays are large_string, with null for a missing key or an excluded record.
+        """
+        stop = self._record_count if stop is None else min(stop, self._record_count)
+        while start < stop:
+            blocks = range(start // BLOCK_RECORD_COUNT, -(-stop // BLOCK_RECORD_COUNT))
+            keys = self._read_blocks(blocks[:_READ_BLOCK_COUNT])
+            keys = keys.slice(start % BLOCK_RECORD_COUNT, stop - start)
+            yield start, keys
+            start += len(keys)
+
+    def _read_blocks(self, blocks: range) -> pa.Array:
+        start, stop = self._offsets[[blocks.start, blocks.stop]].tolist()
+        content = bytearray(self._file.read_range(start, stop - start))
+        for block in blocks:
+            offset, entry = int(self._offsets[block]), self._entries[block]
+            lines = memoryview(content)[offset - start :][: entry["byte_count"]]
+            if describe_block(lines) != entry.tobytes():  # it may have been damaged in transit
+                lines[:] = self._file.read_range(offset, len(lines))
+                if describe_block(lines) != entry.tobytes():
+                    raise self._build_error(range(block, block + 1), "differ from the dataset hash")
+        try:
+            text = pa.array([content], pa.large_binary()).cast(pa.large_string())
+        except pa.ArrowInvalid as error:
+            raise self._build_error(blocks, "are not UTF-8") from error
+        keys = pc.split_pattern(text, "\n").values[:-1]
+        if len(keys) != len(self._list_records(blocks)):
+            raise self._build_error(blocks, f"have {len(keys)} lines")
+        return pc.if_else(pc.equal(keys, ""), None, keys)
+
+    def _list_records(self, blocks: range) -> range:
+        stop = min(blocks.stop * BLOCK_RECORD_COUNT, self._record_count)
+        return range(blocks.start * BLOCK_RECORD_COUNT, stop)
+
+    def _build_error(self, blocks: range, problem: str) -> InputError:
+        path, records = self._file.get_path(self._offsets[blocks.start]), self._list_records(blocks)
+        return InputError(
+            f"dataset file {path} was altered: the keys of records {records[0]} to {records[-1]} "
+            f"{problem}"
+        )

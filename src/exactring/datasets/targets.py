@@ -1,0 +1,61 @@
+"""The target matrix of a dataset, and its bytes in a record.
+
+The matrix is uint16, with one column for each target. An entry is a fraction times TARGET_SCALE,
+so 0 or TARGET_SCALE for a binary target or a hazard, or else MASKED_TARGET.
+"""
+
+from collections.abc import Sequence
+
+import numpy as np
+from numpy.typing import NDArray
+
+from exactring.datasets.manifest import Target
+from exactring.job.arrays import Bytes
+
+TARGET_SCALE = 1 << 15
+MASKED_TARGET = 0xFFFF
+
+TargetMatrix = NDArray[np.uint16]
+
+_FRACTION_BYTES = 2
+_CODES_PER_BYTE = 4
+_VALUES_BY_CODE = np.array([0, TARGET_SCALE, MASKED_TARGET, TARGET_SCALE + 1], np.uint16)
+
+
+def count_target_bytes(targets: Sequence[Target]) -> int:
+    """Return the bytes of targets in a record. Without targets, that is one binary label."""
+    fraction_count = int(_find_fractions(targets).sum())
+    code_bytes = -(-(len(targets) - fraction_count) // _CODES_PER_BYTE)
+    return max(1, code_bytes + _FRACTION_BYTES * fraction_count)
+
+
+def pack_targets(targets: Sequence[Target], matrix: TargetMatrix) -> Bytes:
+    """Return a 2-bit code for each binary target or hazard, then a uint16 for each fraction."""
+    is_fraction = _find_fractions(targets)
+    is_one, is_masked = matrix == TARGET_SCALE, matrix == MASKED_TARGET
+    is_valid = is_one | is_masked | (matrix == 0) | (is_fraction & (matrix < TARGET_SCALE))
+    if not is_valid.all():
+        row, column = np.argwhere(~is_valid)[0]
+        raise ValueError(f"target {targets[column].name!r} cannot be {matrix[row, column]}")
+    bits = np.empty((len(matrix), 2 * np.count_nonzero(~is_fraction)), np.bool_)
+    bits[:, 0::2], bits[:, 1::2] = is_one[:, ~is_fraction], is_masked[:, ~is_fraction]
+    fractions = np.ascontiguousarray(matrix[:, is_fraction], "<u2").view(np.uint8)
+    return np.hstack([np.packbits(bits, axis=1, bitorder="little"), fractions])
+
+
+def unpack_targets(
+    targets: Sequence[Target], packed: Bytes
+) -> tuple[TargetMatrix, NDArray[np.bool_]]:
+    """Invert pack_targets. Also returns for each row whether all of its entries are in range."""
+    is_fraction = _find_fractions(targets)
+    code_count = int(np.count_nonzero(~is_fraction))
+    codes, fractions = np.hsplit(packed, [-(-code_count // _CODES_PER_BYTE)])
+    bits = np.unpackbits(codes, axis=1, count=2 * code_count, bitorder="little")
+    matrix = np.empty((len(packed), len(targets)), np.uint16)
+    matrix[:, ~is_fraction] = _VALUES_BY_CODE[bits[:, 0::2] + 2 * bits[:, 1::2]]
+    matrix[:, is_fraction] = np.ascontiguousarray(fractions).view("<u2")
+    return matrix, np.all((matrix <= TARGET_SCALE) | (matrix == MASKED_TARGET), axis=1)
+
+
+def _find_fractions(targets: Sequence[Target]) -> NDArray[np.bool_]:
+    return np.array([target.kind == "fraction" for target in targets], np.bool_)

@@ -1,0 +1,189 @@
+"""The output of one encode task: its parts of the records and of each key file.
+
+A part has the whole groups of the task's rows, and is named by its content. So a repeated or late
+task can only store the same bytes again. The rows of a group that the task shares with a neighbour
+go into its summary, and part_commit.py writes those groups.
+"""
+
+import dataclasses
+import functools
+import hashlib
+import tempfile
+from collections.abc import Iterable, Mapping, Sequence
+from contextlib import ExitStack
+from pathlib import Path
+from typing import BinaryIO, NamedTuple
+
+import msgspec
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from exactring.datasets.manifest import KeyType, Preprocessing
+from exactring.datasets.pages import PageLayout, pack_records, plan_pages
+from exactring.datasets.targets import MASKED_TARGET
+from exactring.ingest.dataset_output import get_part_directory
+from exactring.ingest.encode.group_writer import (
+    Fragment,
+    GroupedFile,
+    GroupWriter,
+    list_grouped_files,
+)
+from exactring.ingest.sources.chunk import Mask
+from exactring.ingest.sources.lines import join_lines
+from exactring.job.arrays import Batch, Bytes, Int64Array
+from exactring.object_store import S3Path
+from exactring.object_store.exclusive_upload import upload_immutable_file
+from exactring.system.files import open_output, sync_directory, sync_file
+
+FORMAT_VERSION = 4
+# A smaller dataset has no parts, which would be tiny: the summaries have all of its rows.
+MIN_PARTED_DATASET_BYTES = 16 << 20
+_ASSUMED_KEY_BYTES = 16
+
+
+@dataclasses.dataclass(frozen=True)
+class PartPlan:
+    """What all encode tasks of one dataset share. staging_root is that of stage_dataset(output)."""
+
+    output: Path
+    staging_root: Path
+    preprocessing: Preprocessing
+    record_count: int
+    key_types: Mapping[str, KeyType]  # in the order of the key files
+
+    @functools.cached_property
+    def layout(self) -> PageLayout:
+        return plan_pages(self.preprocessing, self.record_count, FORMAT_VERSION)
+
+    @property
+    def part_directory(self) -> Path:
+        return get_part_directory(self.output, self.staging_root)
+
+    @property
+    def has_parts(self) -> bool:
+        row_bytes = self.layout.record_bytes + _ASSUMED_KEY_BYTES * len(self.key_types)
+        return self.record_count * row_bytes >= MIN_PARTED_DATASET_BYTES
+
+    def list_files(self) -> list[GroupedFile]:
+        return list_grouped_files(self.layout, len(self.key_types))
+
+
+class PackedRows(NamedTuple):
+    contents: list[Bytes]  # for each of PartPlan.list_files
+    is_included: Mask
+    totals: Int64Array  # for each target, the fields of TargetTotals
+
+
+class FileSummary(msgspec.Struct, frozen=True):
+    """A task's rows of one file: head, then the groups of the part, if any, then tail."""
+
+    head: Fragment
+    tail: Fragment
+    part_name: str | None = None
+    byte_count: int = 0
+    index_entries: bytes = b""
+
+
+class PartSummary(msgspec.Struct, frozen=True):
+    first_index: int
+    row_count: int
+    files: list[FileSummary]
+    excluded_bits: bytes  # numpy.packbits of the excluded rows; empty without any
+    totals: list[list[int]]
+
+
+def pack_rows(
+    plan: PartPlan, batch: Batch, is_included: Mask, keys: Sequence[pa.Array]
+) -> PackedRows:
+    """batch has the included rows, and keys the canonical text of all rows. Thread-safe.
+
+    An excluded row keeps its index and nothing else.
+    """
+    records = pack_records(plan.layout, batch)
+    if not is_included.all():
+        included_records = records
+        records = np.zeros((len(is_included), plan.layout.record_bytes), np.uint8)
+        records[is_included] = included_records
+        keys = [pc.if_else(is_included, column, None) for column in keys]
+    contents = [records.ravel()]
+    for name, column in zip(plan.key_types, keys, strict=True):
+        lines = np.frombuffer(join_lines(column), np.uint8)
+        if (line_count := np.count_nonzero(lines == ord("\n"))) != len(records):
+            raise ValueError(f"key column {name!r} has {line_count} lines for {len(records)} rows")
+        contents.append(lines)
+    return PackedRows(contents, is_included, _sum_targets(batch))
+
+
+def write_part(plan: PartPlan, first_index: int, chunks: Iterable[PackedRows]) -> PartSummary:
+    """Store the consecutive rows of chunks, which start at first_index. Raises OSError."""
+    files, masks = plan.list_files(), [np.empty(0, np.bool_)]
+    totals = np.zeros((len(plan.layout.targets) or 1, 4), np.int64)
+
+    def iterate_contents() -> Iterable[list[Bytes]]:
+        for chunk in chunks:
+            masks.append(chunk.is_included)
+            np.add(totals, chunk.totals, out=totals)
+            yield chunk.contents
+
+    if plan.has_parts:
+        summaries = _write_files(plan, first_index, iterate_contents())
+    else:
+        rows, head = list(iterate_contents()), Fragment(first_index, b"")
+        contents = (b"".join(row[index].data for row in rows) for index in range(len(files)))
+        summaries = [FileSummary(head, Fragment(first_index, content)) for content in contents]
+    is_excluded = ~np.concatenate(masks)
+    bits = np.packbits(is_excluded).tobytes() if is_excluded.any() else b""
+    return PartSummary(first_index, len(is_excluded), summaries, bits, totals.tolist())
+
+
+def has_part_files(plan: PartPlan, summary: PartSummary) -> bool:
+    """Return whether the parts of summary, which an interrupted command stored, still exist."""
+    names = (file.part_name for file in summary.files)
+    return all((plan.part_directory / name).is_file() for name in names if name)
+
+
+def compute_part_name(index_entries: bytes, byte_count: int) -> str:
+    """The hashes of its groups identify a part, so its bytes are not hashed again."""
+    digest = hashlib.sha256(index_entries + byte_count.to_bytes(8, "little"))
+    return f"part-{digest.hexdigest()}.bin"
+
+
+def _write_files(
+    plan: PartPlan, first_index: int, chunks: Iterable[list[Bytes]]
+) -> list[FileSummary]:
+    files, target = plan.list_files(), plan.part_directory
+    with ExitStack() as stack:
+        parent = None if isinstance(target, S3Path) else plan.staging_root
+        temporary = tempfile.TemporaryDirectory(".part", "exactring-", parent, True)
+        directory = Path(stack.enter_context(temporary))
+        outputs = [stack.enter_context(open_output(directory / file.name, "xb")) for file in files]
+        writers = [GroupWriter(*item, first_index) for item in zip(files, outputs, strict=True)]
+        for contents in chunks:
+            for writer, content in zip(writers, contents, strict=True):
+                writer.add_rows(content)
+        return [_store_part(*item, target) for item in zip(writers, outputs, strict=True)]
+
+
+def _store_part(writer: GroupWriter, output: BinaryIO, target: Path) -> FileSummary:
+    if not (byte_count := output.tell()):
+        return FileSummary(writer.head, writer.get_tail())
+    entries = bytes(writer.index_entries)
+    name = compute_part_name(entries, byte_count)
+    if isinstance(target, S3Path):
+        output.flush()
+        upload_immutable_file(target / name, Path(output.name))
+    else:
+        sync_file(output)
+        Path(output.name).replace(target / name)
+        sync_directory(target)
+    return FileSummary(writer.head, writer.get_tail(), name, byte_count, entries)
+
+
+def _sum_targets(batch: Batch) -> Int64Array:
+    weights, totals = batch.weights.astype(np.int64), []
+    for values in batch.labels.T if batch.labels.ndim == 2 else [batch.labels]:
+        is_present = values != np.uint16(MASKED_TARGET)
+        present = values * is_present
+        totals.append([is_present.sum(), present.sum(), weights @ is_present, weights @ present])
+    return np.array(totals, np.int64)
