@@ -1,0 +1,159 @@
+"""Running each distinct task once, also across a kill or a power loss.
+
+A task is identified by a hash of what determines its result. A checkpoint stores the results so
+far, and makes their files durable. A resumed command repeats its own steps from the start, and
+gets the stored result of each task that it has already run.
+"""
+
+import hashlib
+import os
+import time
+import typing
+from collections.abc import Callable, Generator, Sequence
+from contextlib import closing
+from pathlib import Path
+from typing import Any, Generic, NamedTuple, TypeVar
+
+import msgspec
+
+from exactring.engines.engine import Engine
+from exactring.engines.serialization import decode_value, encode_value, hash_value
+from exactring.system.decoding import DECODE_ERRORS
+from exactring.system.files import create_directory, sync_directory, write_durably
+
+Result = TypeVar("Result")
+
+# The interval is a quarter of the time so far, so a short command pays for few checkpoints.
+MIN_INTERVAL_S, MAX_INTERVAL_S = 4.0, 60.0
+_DIGEST_BYTES = 32
+
+
+class Task(NamedTuple):
+    identity: object  # for hash_value: what distinguishes it from the other tasks of its stage
+    arguments: Sequence[Any]
+
+
+class Completed(NamedTuple, Generic[Result]):
+    result: Result
+    path: Path  # of the task's file, if it wrote one
+
+
+class _Checkpoint(msgspec.Struct):
+    fingerprint: str
+    result_hashes: list[str] = []  # each names a file with a line for each of some tasks
+    file_sizes: dict[str, int] = {}
+
+
+class TaskRunner:
+    """Keeps the tasks' files in directory, and those of a checkpoint only if it has fingerprint.
+
+    Without a fingerprint it saves no checkpoint.
+    """
+
+    def __init__(
+        self, engine: Engine, directory: Path, checkpoint_path: Path, fingerprint: str | None
+    ) -> None:
+        self.engine, self._directory, self._checkpoint_path = engine, directory, checkpoint_path
+        self._start_s = self._saved_s = time.monotonic()
+        self._results: dict[str, Any] = {}
+        self._unsaved_keys: list[str] = []
+        self.restored_paths: set[Path] = set()  # of the tasks whose result is a checkpoint's
+        create_directory(directory)
+        try:
+            self._checkpoint, self._stored = self._read_checkpoint(fingerprint)
+        except (FileNotFoundError, ValueError, *DECODE_ERRORS):
+            self._checkpoint, self._stored = _Checkpoint(fingerprint or ""), {}
+            if checkpoint_path.exists():
+                checkpoint_path.unlink()
+                sync_directory(checkpoint_path.parent)
+        kept_names = {*self._checkpoint.result_hashes, *self._checkpoint.file_sizes}
+        for name in {*os.listdir(directory)} - kept_names:
+            (directory / name).unlink()
+
+    def run_tasks(
+        self,
+        function: Callable[..., Result],
+        stage_identity: object,
+        tasks: Sequence[Task],
+        is_intact: Callable[[Result], bool] = lambda _: True,
+    ) -> Generator[Completed[Result], None, None]:
+        """Yield function(path, *task.arguments) in order. path is free for the task's file.
+
+        A checkpoint's result is decoded by the return annotation, and used if it is_intact.
+        """
+        stage_hash = hash_value((function.__name__, stage_identity))
+        keys = [hash_value((stage_hash, task.identity)) for task in tasks]
+        for key in self._stored.keys() & keys:
+            result = decode_value(self._stored.pop(key), typing.get_type_hints(function)["return"])
+            if is_intact(result):
+                self._results[key] = result
+                self.restored_paths.add(self._directory / key)
+        arguments = [
+            (self._directory / key, *task.arguments)
+            for key, task in zip(keys, tasks, strict=True)
+            if key not in self._results
+        ]
+        with closing(self.engine.map_tasks(function, arguments)) as results:
+            for key in keys:
+                if key not in self._results:
+                    self._results[key] = next(results)
+                    self._unsaved_keys.append(key)
+                    if is_checkpoint_due(self._start_s, self._saved_s):
+                        self._save_checkpoint()
+                yield Completed(self._results[key], self._directory / key)
+
+    def delete_files(self, paths: Sequence[Path]) -> None:
+        """Delete the files of tasks. Every task that reads one of them must have run."""
+        for path in paths:
+            self._checkpoint.file_sizes.pop(path.name, None)
+        if self._checkpoint.result_hashes:
+            self._save_checkpoint(frozenset(paths))
+        for path in paths:
+            path.unlink(missing_ok=True)
+
+    def _save_checkpoint(self, skipped_paths: frozenset[Path] = frozenset()) -> None:
+        checkpoint, keys, self._unsaved_keys = self._checkpoint, self._unsaved_keys, []
+        if not checkpoint.fingerprint:
+            return
+        for path in {self._directory / key for key in keys} - skipped_paths:
+            if path.exists():
+                with path.open("rb") as file:
+                    os.fsync(file.fileno())
+                checkpoint.file_sizes[path.name] = path.stat().st_size
+        lines = b"".join(b"%s %s\n" % (k.encode(), encode_value(self._results[k])) for k in keys)
+        checkpoint.result_hashes.append(hashlib.sha256(lines).hexdigest())
+        write_durably(self._directory / checkpoint.result_hashes[-1], lines)
+        write_checked_file(self._checkpoint_path, msgspec.msgpack.encode(checkpoint))
+        self._saved_s = time.monotonic()
+
+    def _read_checkpoint(self, fingerprint: str | None) -> tuple[_Checkpoint, dict[str, bytes]]:
+        content = read_checked_file(self._checkpoint_path)
+        checkpoint, results = msgspec.msgpack.decode(content, type=_Checkpoint), {}
+        sizes = {name: (self._directory / name).stat().st_size for name in checkpoint.file_sizes}
+        if (checkpoint.fingerprint, checkpoint.file_sizes) != (fingerprint, sizes):
+            raise ValueError(f"{self._checkpoint_path} is of another command or of other files")
+        for name in checkpoint.result_hashes:
+            lines = (self._directory / name).read_bytes()
+            if hashlib.sha256(lines).hexdigest() != name:
+                raise ValueError(f"{self._directory / name} is damaged")
+            for key, _, result in (line.partition(b" ") for line in lines.splitlines()):
+                results[key.decode()] = result
+        return checkpoint, results
+
+
+def is_checkpoint_due(start_s: float, saved_s: float) -> bool:
+    """The arguments are the time.monotonic() of the command's start and of its last checkpoint."""
+    interval_s = min(max(MIN_INTERVAL_S, (saved_s - start_s) / 4), MAX_INTERVAL_S)
+    return time.monotonic() >= saved_s + interval_s
+
+
+def write_checked_file(path: Path, content: bytes) -> None:
+    write_durably(path, hashlib.sha256(content).digest() + content)
+
+
+def read_checked_file(path: Path) -> bytes:
+    """Raises ValueError if the file of write_checked_file is damaged."""
+    stored = path.read_bytes()
+    if hashlib.sha256(stored[_DIGEST_BYTES:]).digest() != stored[:_DIGEST_BYTES]:
+        raise ValueError(f"{path} is damaged")
+    return stored[_DIGEST_BYTES:]
