@@ -25,7 +25,7 @@ def erased_bundle(tmp_path, monkeypatch):
         write_rows(tmp_path / "loans" / f"{index}.csv", build_rows(index))
     filters = [exclude_values("id", "L150")]
     bundle = build_bundle(tmp_path, tmp_path / "loans", keys=["id"], excluded_filters=filters)
-    monkeypatch.setattr("exactring.compat.readers.checkpoints.MAX_INTERVAL_S", 0)
+    monkeypatch.setattr("exactring.engines.task_runner.MAX_INTERVAL_S", 0)
     monkeypatch.setattr(
         "exactring.compat.readers.fitting.schema.INFERENCE_ROW_COUNT", ROW_COUNT // 2
     )

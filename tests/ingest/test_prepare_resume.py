@@ -31,7 +31,7 @@ OPTIONS = {
 @pytest.fixture
 def inputs(tmp_path, use_small_buffers, monkeypatch):
     """A CSV file, and Parquet files with small and large row groups. A late code needs a survey."""
-    monkeypatch.setattr("exactring.compat.readers.checkpoints.MAX_INTERVAL_S", 0)
+    monkeypatch.setattr("exactring.engines.task_runner.MAX_INTERVAL_S", 0)
     columns = build_loan_columns(ROW_COUNT) | {
         "loan": [f"L{index}" for index in range(ROW_COUNT)],
         "w": [0.5, 2.25, 1] * (ROW_COUNT // 3),
@@ -147,7 +147,8 @@ import os, signal, sys
 from exactring.compat.readers import checkpoints
 from exactring.ingest.options import PrepareOptions
 from exactring.compat.dispatch import prepare_dataset
-checkpoints.MAX_INTERVAL_S = 0
+from exactring.engines import task_runner
+task_runner.MAX_INTERVAL_S = 0
 save_checkpoint = checkpoints.Checkpoints._save_checkpoint
 def save_or_die(self, cursor, directories):
     if cursor.source_index == 3:

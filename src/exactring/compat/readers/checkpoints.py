@@ -5,13 +5,10 @@ state of every object that accumulates rows, and the size of every file. Files o
 truncating them restores their content.
 """
 
-import hashlib
-import json
 import os
 import shutil
 import time
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from importlib.metadata import version
 from pathlib import Path
 from typing import TypeVar
 
@@ -19,19 +16,14 @@ import msgspec
 
 from exactring.compat.readers.object_states import encode_state, restore_state
 from exactring.engines.parallel import OrderedPool
+from exactring.engines.task_runner import is_checkpoint_due, read_checked_file, write_checked_file
 from exactring.ingest.dataset_output import CHECKPOINT_NAME
 from exactring.ingest.sources.chunk import ReadCursor
-from exactring.ingest.sources.listing import Source
 from exactring.system.decoding import DECODE_ERRORS
-from exactring.system.files import create_directory, sync_directory, write_durably
+from exactring.system.files import create_directory, sync_directory
 
 Item = TypeVar("Item")
 Result = TypeVar("Result")
-
-# The interval is a quarter of the time so far, so a short command pays for few checkpoints.
-MIN_INTERVAL_S, MAX_INTERVAL_S = 4.0, 60.0
-_LAYOUT_VERSION = 2  # of the states
-_DIGEST_BYTES = 32
 
 
 class _Checkpoint(msgspec.Struct, frozen=True):
@@ -39,25 +31,6 @@ class _Checkpoint(msgspec.Struct, frozen=True):
     cursor: ReadCursor | None  # None is the start of a pass
     states: dict[str, bytes]
     file_sizes: dict[str, int]  # by path relative to the staging directory
-
-
-def compute_fingerprint(sources: Sequence[Source], settings: object) -> str | None:
-    """Return a hash of all that determines the dataset, or None if a source is in memory."""
-    if any(source.table is not None for source in sources):
-        return None
-    files = [
-        (
-            ascii(str(source.path.absolute())),
-            source.version if isinstance(source.version, tuple) else repr(source.path.stat()),
-            ascii(source.partition_values),
-        )
-        for source in sources
-    ]
-    content = msgspec.to_builtins(
-        (_LAYOUT_VERSION, version("exactring"), files, settings),
-        enc_hook=lambda value: list(value) if isinstance(value, Iterable) else str(value),
-    )
-    return hashlib.sha256(json.dumps(content).encode()).hexdigest()
 
 
 class Checkpoints:
@@ -133,8 +106,7 @@ class Checkpoints:
             self._save_checkpoint(due_cursors.pop(), self._directories)
 
     def _is_due(self) -> bool:
-        interval_s = min(max(MIN_INTERVAL_S, (self._saved_s - self._start_s) / 4), MAX_INTERVAL_S)
-        return self._fingerprint is not None and time.monotonic() >= self._saved_s + interval_s
+        return self._fingerprint is not None and is_checkpoint_due(self._start_s, self._saved_s)
 
     def _save_checkpoint(self, cursor: ReadCursor | None, directories: Sequence[Path]) -> None:
         assert self._fingerprint is not None
@@ -148,18 +120,16 @@ class Checkpoints:
                 file_sizes[str(path.relative_to(self._root))] = path.stat().st_size
             sync_directory(directory)
         content = msgspec.msgpack.encode(_Checkpoint(self._fingerprint, cursor, states, file_sizes))
-        write_durably(self._root / CHECKPOINT_NAME, hashlib.sha256(content).digest() + content)
+        write_checked_file(self._root / CHECKPOINT_NAME, content)
         self._saved_s = time.monotonic()
 
     def _read_checkpoint(self) -> _Checkpoint | None:
         try:
-            stored = (self._root / CHECKPOINT_NAME).read_bytes()
-            digest, content = stored[:_DIGEST_BYTES], stored[_DIGEST_BYTES:]
+            content = read_checked_file(self._root / CHECKPOINT_NAME)
             checkpoint = msgspec.msgpack.decode(content, type=_Checkpoint)
-        except (FileNotFoundError, *DECODE_ERRORS):
+        except (FileNotFoundError, ValueError, *DECODE_ERRORS):
             return None
-        is_intact = hashlib.sha256(content).digest() == digest
-        return checkpoint if is_intact and checkpoint.fingerprint == self._fingerprint else None
+        return checkpoint if checkpoint.fingerprint == self._fingerprint else None
 
     def _restore_files(self, file_sizes: dict[str, int]) -> bool:
         """Truncate the listed files and delete the others. Return whether none was too short."""

@@ -10,7 +10,7 @@ import msgspec
 from msgspec import UNSET
 from msgspec.structs import replace
 
-from exactring.compat.readers.checkpoints import Checkpoints, compute_fingerprint
+from exactring.compat.readers.checkpoints import Checkpoints
 from exactring.compat.readers.duplicate_files import check_duplicate_files
 from exactring.compat.readers.fitting.diagnosis import diagnose_input
 from exactring.compat.readers.fitting.fit import FittedColumns, fit_columns
@@ -43,8 +43,10 @@ from exactring.ingest.dataset_output import STAGED_DATASET_NAME, stage_dataset
 from exactring.ingest.distributions.drift import DriftCheck
 from exactring.ingest.distributions.training_statistics import TrainingStatistics
 from exactring.ingest.encode.encoder import Encoder, get_reading_rules, load_encoder
+from exactring.ingest.fingerprint import compute_fingerprint
 from exactring.ingest.fit.checks.kind_checks import UncertainKindError
-from exactring.ingest.fit.checks.label_leaks import find_label_leaks
+from exactring.ingest.fit.checks.label_leaks import report_label_leaks
+from exactring.ingest.fit.labels import check_classes
 from exactring.ingest.fit.weight_rounding import WeightRounding
 from exactring.ingest.lineage import LineageRecorder
 from exactring.ingest.options import Dialect, PrepareOptions, normalize_name, resolve_dialect
@@ -238,16 +240,13 @@ def _write_dataset(
     checkpoints.track_state("statistics", statistics)
     writer = DatasetWriter(passes, preprocessing, encoder, fitted.record_count, directory)
     manifest = writer.write_files()
-    _check_label_counts(data, manifest)
+    check_classes(manifest, data.seen_labels, data.options.label, data.warn)
     if drift_check is not None and not is_rebuild:  # its dataset hash checks the rows
         drift_check.report_findings(data.warn, manifest.record_count - manifest.included_count)
     sample = writer.get_sample()
-    for index, auc in find_label_leaks(sample).items():
-        spelling = schema.spellings[preprocessing.list_feature_names()[index]]
-        data.warn(
-            f"column {spelling!r} alone predicts the label (AUC {auc:.2f}); if it is recorded "
-            "after the outcome, pass --ignore COLUMN"
-        )
+    report_label_leaks(
+        sample, [schema.spellings[n] for n in preprocessing.list_feature_names()], data.warn
+    )
     if not is_format_1:
         notation = replace(
             data.notations.summarize_decisions(),
@@ -315,14 +314,3 @@ def _check_exclusions(data: PrepareInput, record_count: int) -> None:
             raise InputError(f"--exclude-rows {start}:{stop} is past the {record_count} records")
     for message in data.selector.describe_misses():
         data.warn(message)
-
-
-def _check_label_counts(data: PrepareInput, manifest: Manifest) -> None:
-    for label in sorted(set(data.positive_labels) - data.seen_labels):
-        message = f"no record has --positive-label {label!r} in column {data.options.label!r}"
-        message += f"; its values include {sorted(data.seen_labels)[:20]}"
-        if manifest.positive_count == 0:
-            raise InputError(message)
-        data.warn(message)
-    if manifest.positive_count in (0, manifest.included_count):
-        data.warn(f"all records have the same label in column {data.options.label!r}")

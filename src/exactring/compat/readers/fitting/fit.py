@@ -1,7 +1,5 @@
 """The first full pass of `prepare`: it counts the records, and fits levels and vocabularies."""
 
-import hashlib
-import re
 from contextlib import closing
 from pathlib import Path
 from typing import NamedTuple
@@ -10,39 +8,30 @@ import msgspec
 import numpy as np
 import pyarrow as pa
 
-from exactring.compat.readers.fitting.diagnosis import build_sentinel_error
 from exactring.compat.readers.fitting.passes import Passes
 from exactring.compat.readers.fitting.schema import Schema
 from exactring.datasets.manifest import (
-    RESERVED_CATEGORY_COUNT,
     CategoricalColumn,
     NumericColumn,
     get_vocabulary_name,
 )
 from exactring.ingest.features import NumericKind
+from exactring.ingest.fit.checks.identifiers import describe_identifier, is_numeric_identifier
 from exactring.ingest.fit.checks.kind_checks import UncertainKindError
 from exactring.ingest.fit.checks.sentinels import Sentinels, find_sentinels
+from exactring.ingest.fit.columns import add_value_range, choose_vocabulary, encode_vocabulary
+from exactring.ingest.fit.diagnosis import build_sentinel_error
 from exactring.ingest.fit.inference import KindProfiles
 from exactring.ingest.fit.parsed_rows import ParsedRows
 from exactring.ingest.fit.quantiles import QuantileSampler, fit_levels
 from exactring.ingest.fit.vocabularies.key_counts import (
     CountedKeys,
     KeyCounter,
-    keep_most_frequent,
     select_frequent_keys,
 )
 from exactring.ingest.keys.key_hashes import hash_keys
-from exactring.ingest.sources.lines import join_lines
 from exactring.job.arrays import Int32Array
 from exactring.system.files import write_durably
-
-_MIN_IDENTIFIER_VALUE_COUNT = 20
-_IDENTIFIER_NAME = re.compile(r"(.*[^a-z])?(id|uuid|key|index|no|nr)|(loan|account).?(id|number)")
-_PERSONAL_NAME = re.compile(
-    r"(.*[^a-z])?(e-?mail|phone|mobile|ssn|iban|passport|address|(first|last|full|sur).?name"
-    r"|(customer|client|borrower|member|loan|account).?(id|no|nr|number|name))([^a-z].*)?"
-)
-_EMAIL_ADDRESS = re.compile(r"\S+@\S+\.\w+")
 
 
 class FittedColumns(NamedTuple):
@@ -116,67 +105,29 @@ class _Fitter:
     def _finish_numeric(self, index: int, name: str, kind: NumericKind) -> NumericColumn:
         values, counts = self._sampler.count_values(index)
         column = fit_levels(name, kind, values, counts, self._data.format_version)
-        if self._data.format_version > 1 and len(values) > 0:
-            column = msgspec.structs.replace(
-                column,
-                value_range=(float(values[0]), float(values[-1])),
-                unknown_share=round(2 / (int(counts.sum()) + 1), 4),
-            )
+        if self._data.format_version > 1:
+            column = add_value_range(column, values, counts)
         spelling = self._spellings[name]
         for sentinels in find_sentinels(values, counts, kind):
             if self._data.refuses_sentinels(name, sentinels):
                 self._sentinels.setdefault(name, []).append(sentinels)
             else:
                 self._data.warn(sentinels._replace(is_refused=False).describe_codes(spelling))
-        if column.kind == "date" or len(values) == 0:
-            return column
-        is_integer = bool((values == np.floor(values)).all())
-        is_sequence = len(values) == counts.sum() == float(values[-1]) - float(values[0]) + 1
-        is_personal = _PERSONAL_NAME.fullmatch(name) and counts.sum() < 10 * len(values)
-        is_long = counts.sum() >= _MIN_IDENTIFIER_VALUE_COUNT
-        if is_integer and (
-            (is_sequence and is_long)
-            or _IDENTIFIER_NAME.fullmatch(name)
-            or (is_personal and len(values) >= _MIN_IDENTIFIER_VALUE_COUNT)
-        ):
-            self._warn_of_identifier(name)
+        if kind == "number" and is_numeric_identifier(name, values, counts):
+            self._data.warn(describe_identifier(spelling))
         return column
 
     def _finish_categorical(self, index: int, keys: CountedKeys) -> CategoricalColumn:
-        name, options = self._parser.categorical_names[index], self._data.options
-        counted = keep_most_frequent(keys.frequent, options.max_categories)
-        vocabulary = self.vocabularies[index] = counted["key"].combine_chunks()
-        has_addresses = any(map(_EMAIL_ADDRESS.fullmatch, vocabulary[:3].to_pylist()))
-        is_personal = has_addresses or _PERSONAL_NAME.fullmatch(name)
-        is_unique = (
-            10 * keys.distinct_count >= 9 * keys.value_count >= 9 * _MIN_IDENTIFIER_VALUE_COUNT
+        name, data = self._parser.categorical_names[index], self._data
+        limits = data.options.min_category_count, data.options.max_categories
+        lines, unknown_share = choose_vocabulary(
+            name, self._spellings[name], keys, *limits, data.warn
         )
-        if is_unique or (is_personal and keys.distinct_count >= _MIN_IDENTIFIER_VALUE_COUNT):
-            self._warn_of_identifier(name)
-        elif len(vocabulary) == options.max_categories < keys.distinct_count:
-            self._data.warn(
-                f"column {self._spellings[name]!r} has {keys.distinct_count} distinct values; all "
-                f"but the {options.max_categories} most frequent (--max-categories) share one row"
-            )
-        unknown_share: float | msgspec.UnsetType = msgspec.UNSET
-        if self._data.format_version > 1:
-            vocabulary = hash_keys(pa.scalar(name, pa.large_string()), vocabulary)
-            # Leave one out: a value counts as known if its key is frequent enough without it.
-            counts = counted["count"].to_numpy()
-            known_count = int(counts[counts > options.min_category_count].sum())
-            unknown_share = round(1 - known_count / max(1, keys.value_count), 4)
-        content = join_lines(vocabulary)
+        self.vocabularies[index] = lines
+        if data.format_version > 1:
+            lines = hash_keys(pa.scalar(name, pa.large_string()), lines)
+        column, content = encode_vocabulary(name, lines)
         write_durably(self._directory / get_vocabulary_name(index), content)
-        return CategoricalColumn(
-            name=name,
-            cardinality=RESERVED_CATEGORY_COUNT + len(vocabulary),
-            vocabulary_hash=hashlib.sha256(content).hexdigest(),
-            unknown_share=unknown_share,
-        )
-
-    def _warn_of_identifier(self, name: str) -> None:
-        self._data.warn(
-            f"column {self._spellings[name]!r} looks like an identifier, from which a model "
-            "learns nothing that generalizes; pass --ignore COLUMN or --key COLUMN, or "
-            "--categorical COLUMN if its values recur"
-        )
+        if data.format_version == 1:
+            return column
+        return msgspec.structs.replace(column, unknown_share=unknown_share)

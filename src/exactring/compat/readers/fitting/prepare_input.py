@@ -13,26 +13,22 @@ from exactring.datasets.stored_notation import StoredNotation
 from exactring.engines.parallel import OrderedPool
 from exactring.errors import InputError
 from exactring.ingest.fit.checks.sentinels import Sentinels
+from exactring.ingest.fit.columns import refuses_sentinels
+from exactring.ingest.fit.labels import check_label_count, read_positive_labels
 from exactring.ingest.fit.weight_rounding import WeightRounding
 from exactring.ingest.options import Dialect, PrepareOptions, normalize_name
 from exactring.ingest.original import IncludedRows
-from exactring.ingest.sources.chunk import Chunk, Column, ReadCursor
+from exactring.ingest.sources.chunk import Chunk, ReadCursor
 from exactring.ingest.sources.listing import Source, Warn
 from exactring.ingest.sources.request import ReadRequest
 from exactring.ingest.values.notation import Notation
 from exactring.ingest.values.targets import parse_labels, round_weights, scale_weights
 from exactring.ingest.values.text import (
-    BARE_FRACTION,
-    DEFAULT_MISSING_VALUES,
-    build_text_array,
     get_canonicalizer,
-    parse_texts,
 )
 from exactring.job.arrays import UNIT_SAMPLE_WEIGHT, Bytes, Int32Array
 
 Result = TypeVar("Result")
-
-MAX_LABEL_COUNT = 1000
 
 
 class PrepareInput:
@@ -106,25 +102,12 @@ class PrepareInput:
         weight: dict[str, ColumnKind] = {} if self.weight is None else {self.weight: "number"}
         self.reader.notations.set_kinds(feature_kinds | weight, key_kinds)
         self.selector.read_filters(notation)
-        labels = [text.strip() for text in self.options.positive_labels]
-        if notation.applies_mark_to_keys and any(
-            "," in text or BARE_FRACTION.fullmatch(text) for text in labels
-        ):
-            rules = ValueRules(
-                literal_values=DEFAULT_MISSING_VALUES, canonical_form=self.rules.canonical_form
-            )
-            column = Column(self.label, self.label, build_text_array(labels), rules, notation)
-            self.positive_labels = tuple(sorted({*parse_texts(column).fill_null("").to_pylist()}))
+        if notation.applies_mark_to_keys:
+            self.positive_labels = read_positive_labels(self.options, self.rules, notation)
 
     def refuses_sentinels(self, name: str, sentinels: Sentinels) -> bool:
-        """Return whether these undeclared codes in a numeric column stop `prepare`.
-
-        One that --missing-value gives to another column is thereby a value in this one.
-        """
-        scoped_texts = {item.rpartition("=")[2] for item in self.rules.missing_values}
-        is_declared = name in map(normalize_name, self.options.numeric)
-        is_declared |= scoped_texts.issuperset(sentinels.texts)
-        return sentinels.is_refused and self.reader_version > 2 and not is_declared
+        is_refused = refuses_sentinels(name, sentinels, self.options.numeric, self.rules)
+        return is_refused and self.reader_version > 2
 
     def check_weights(self) -> None:
         """Raise InputError if rounding distorts the weights that parse_targets has returned."""
@@ -149,11 +132,7 @@ class PrepareInput:
             column, self.positive_labels, self.negative_labels, self.distinct_labels
         )
         self.seen_labels.update(texts)
-        if len(self.seen_labels) > MAX_LABEL_COUNT:
-            raise InputError(
-                f"label column {column.spelling!r} has more than {MAX_LABEL_COUNT} distinct "
-                "values, so it is not a class"
-            )
+        check_label_count(self.seen_labels, column.spelling)
         if self.weight is None:
             return labels, np.full(len(labels), UNIT_SAMPLE_WEIGHT, np.int32)
         scaled = scale_weights(chunk.get_column(self.weight, self.rules))

@@ -3,12 +3,22 @@
 import numpy as np
 from numpy.typing import NDArray
 
+from exactring.ingest.sources.listing import Warn
 from exactring.job.arrays import Batch, Bytes
 
 SAMPLE_ROW_COUNT = 8192
 _MIN_AUC = 0.95
 _MIN_CLASS_COUNT = 10
 _LEVEL_SHIFT = 3  # 32 groups of levels
+
+
+def report_label_leaks(sample: Batch, spellings: list[str], warn: Warn) -> None:
+    """spellings has the name of each feature, numeric ones first."""
+    for index, auc in find_label_leaks(sample).items():
+        warn(
+            f"column {spellings[index]!r} alone predicts the label (AUC {auc:.2f}); if it is "
+            "recorded after the outcome, pass --ignore COLUMN"
+        )
 
 
 def find_label_leaks(sample: Batch) -> dict[int, float]:
