@@ -231,7 +231,7 @@ def _inspect_column(column: Column, parse: Callable[[Column], object]) -> Iterat
                 problem.weight_range = weights[weights != 0].min(), weights.max()
             if error.cause == "grouping":  # that holds for the other rows too
                 values = filter(re.compile(r"\d[.,]\d").search, problem.values)
-                yield dataclasses.replace(problem, row_count=1, values=dict.fromkeys(values))
+                yield msgspec.structs.replace(problem, row_count=1, values=dict.fromkeys(values))
                 return
             yield problem
             column = column.take_rows(np.flatnonzero(~error.is_invalid))
