@@ -11,7 +11,7 @@ from exactring import api
 from tests.compat.archives import get_hashes
 from tests.support.commands import run_command, run_json_command
 
-RELEASES = "release-1", "release-2", "release-3", "release-4"
+RELEASES = "release-1", "release-2", "release-3", "release-4", "release-5"
 
 
 @pytest.mark.parametrize(

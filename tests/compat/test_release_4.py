@@ -1,7 +1,7 @@
-"""What users of commit e7e2432 stored opens, resumes and replays to that commit's results.
+"""What users of commits e7e2432 and d4ffc713 stored opens, resumes and replays to their results.
 
-Each of its runs was edited after step 3. write_release_4.py made the archive with that commit.
-Never regenerate it.
+Each run was edited after step 3. write_release_4.py and write_release_5.py made the archives with
+those commits. Never regenerate them.
 """
 
 import json
@@ -20,7 +20,7 @@ from tests.support.commands import run_command, run_json_command
 from tests.support.compat.release_4 import assert_resumes_checkpoint
 from tests.support.etcd_servers import EtcdServers, requires_etcd
 
-RELEASE = "release-4"
+pytestmark = pytest.mark.parametrize("release", ["release-4", "release-5"])
 
 
 def assert_exports_released_bundle(run):
