@@ -17,11 +17,8 @@ from exactring.cluster.machine.handover.final_attempts import (
 )
 from exactring.cluster.machine.handover.sender import CopySender
 from exactring.cluster.machine.peer_registry import write_peers
-from exactring.cluster.protocol import DeleteSurplus, Peers, SurplusCopy
+from exactring.cluster.protocol import Peers
 from exactring.cluster.replica import Replica
-from exactring.cluster.settings import WorkerSettings
-from exactring.cluster.worker.resources import Resources
-from exactring.cluster.worker.state.surplus_deletion import delete_surplus
 from exactring.errors import IncompleteCopyError
 from exactring.storage.checkpoints.store import CheckpointStore
 from tests.support.cluster.handover_copies import TIMEOUT_S, DataDirectory, build_chunk
@@ -95,18 +92,6 @@ def test_exit_names_what_no_remaining_machine_could_take(create_directories, mon
     for other in others:
         other.receiver.is_leaving = True
     finish_handover(leaver.path, None, noticed_at_s)  # a shutdown of the whole cluster
-
-
-def test_surplus_copy_stays_if_another_one_is_damaged(create_directories):
-    tight, *others = directories = create_directories([None] * 3)
-    for directory, index in itertools.product(directories, range(3)):
-        directory.write_chunk(1, index, is_damaged=(directory, index) == (others[0], 1))
-    settings = WorkerSettings(coordinator_urls=(), data_directory=tight.path, machine="m0")
-    resources = Resources(settings, Replica(tight.path), None, None, TIMEOUT_S)
-    copies = [SurplusCopy(1, index, [other.peer.address for other in others]) for index in (0, 1)]
-    for epoch, expected in ((0, [True, True, True]), (1, [False, True, True])):
-        delete_surplus(resources, DeleteSurplus(epoch, 1 << 62, copies))
-        assert [tight.has_chunk(1, index) for index in range(3)] == expected
 
 
 def test_copies_of_later_saves_do_not_extend_the_timeout(create_directories):

@@ -22,6 +22,7 @@ class Disk:
     def __init__(self, disk_id):
         self.disk_id, self.free_byte_count = disk_id, None
         self.file_system_id = None
+        self.chunk_sizes = None  # in bytes, if the disk has a capacity
         self.generation = -1  # the highest that one of its workers has begun
         self.state = protocol.MachineState()
         self.job, self.entries, self.manifests = None, [], {}
@@ -36,6 +37,10 @@ class Disk:
 
     def add_chunks(self, step, chunks):
         self.chunks[step] = self.chunks.get(step, frozenset()) | frozenset(chunks)
+
+    def count_step_bytes(self):
+        steps = self.chunks.items() if self.chunk_sizes else ()
+        return {step: sum(self.chunk_sizes[c] for c in chunks) for step, chunks in steps if chunks}
 
     def answer_request(self, request, entries):
         state, fields = self.state, {}
@@ -75,6 +80,7 @@ class Disk:
                 file_hashes=tuple(self.files),
                 listing=listing,
                 free_byte_count=self.free_byte_count,
+                step_byte_counts=self.count_step_bytes(),
                 file_system_id=self.file_system_id,
                 **fields,
             )

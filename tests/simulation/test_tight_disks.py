@@ -18,6 +18,7 @@ from tests.support.simulation.correlated_faults import (
     list_holders,
     run_until_step,
 )
+from tests.support.simulation.gray_failures import get_status
 from tests.support.simulation.large_clusters import restart_coordinator
 
 MAX_EXPOSURE_S = 12.0  # 12 failure timeouts are a minute by default
@@ -65,17 +66,11 @@ def test_surplus_copies_are_deleted_only_from_tight_disks():
     assert not [item for item in world.list_unrepaired_chunks() if item[0] == 20]
 
 
-LACKS_SPACE = pytest.mark.xfail(strict=True, reason="the next save and a spare one need 2.5 saves")
-
-
-@pytest.mark.parametrize(
-    ("machine_count", "save_count"),
-    [(3, 1000), (4, 1000), (5, 1000), pytest.param(7, 2, marks=LACKS_SPACE)],
-)
-def test_loss_of_all_holders_recomputes_one_interval(machine_count, save_count):
+@pytest.mark.parametrize("machine_count", [3, 4, 5])
+def test_loss_of_all_holders_recomputes_one_interval(machine_count):
     world = create_world(machine_count, replicas=2)
     destroy_machines(world, list(world.workers)[machine_count:])
-    set_free_space(world, save_count)
+    set_free_space(world, 1000)
     run_until_step(world, 250)
     destroy_machines(world, names := list_holders(world))
     if machine_count == 3:  # one machine is neither a quorum nor a cluster
@@ -97,6 +92,7 @@ class DiskCapacity:
         for name, (worker,) in world.workers.items():  # two recent saves, and save_count more
             held = sum(self._sizes[chunk] for chunk in worker.list_held_chunks())
             self._byte_counts[name] = 2 * held + int(save_count * max(share, held))
+            world.disks[name].chunk_sizes = self._sizes
         world.free_byte_counts = self
 
     def get(self, name):
@@ -108,8 +104,7 @@ class DiskCapacity:
         return name in self._byte_counts
 
     def _count_used_bytes(self, name):
-        steps = self._world.disks[name].chunks.values()
-        return sum(self._sizes[chunk] for chunks in steps for chunk in chunks)
+        return sum(self._world.disks[name].count_step_bytes().values())
 
 
 def measure_exposures_s(world, first_step, last_step):
@@ -141,6 +136,44 @@ def test_disks_with_room_for_one_spare_save_replace_it(machine_count):
     DiskCapacity(world, 4)
     ages_s = measure_exposures_s(world, 200, 500)
     assert sum(age_s > MAX_EXPOSURE_S for age_s in ages_s) < 0.1 * len(ages_s)
+
+
+@pytest.mark.parametrize(("machine_count", "replicas"), [(4, 3), (7, 2), (20, 3)])
+@pytest.mark.usefixtures("many_chunks")
+def test_disks_without_room_for_three_saves_have_a_spare_save(machine_count, replicas):
+    world = create_world(machine_count, 600, archive_interval=600, replicas=replicas)
+    DiskCapacity(world, 2.99)
+    ages_s = measure_exposures_s(world, 200, 450)
+    groups = itertools.groupby(ages_s, lambda age_s: age_s > MAX_EXPOSURE_S)
+    # A replacement takes a save each for the release, the deletion, the choice and the copies.
+    assert max((len(list(gap)) for is_gap, gap in groups if is_gap), default=0) <= 4
+    assert get_status(world).reason is None
+
+
+@pytest.mark.usefixtures("many_chunks")
+def test_loss_of_all_holders_with_low_free_space_recomputes_one_interval():
+    world = create_world(7, 600, archive_interval=600, replicas=2)
+    DiskCapacity(world, 2.99)
+    run_until_step(world, 250)
+    destroy_machines(world, list_holders(world))
+    world.free_byte_counts = {}  # the remaining disks need room for their larger shares
+    run_until_event(world, "training_resumed")
+    assert get_start_step(world) > 100
+
+
+@pytest.mark.parametrize("machine_count", [4, 20])
+@pytest.mark.usefixtures("many_chunks")
+def test_status_names_the_disks_once_an_archive_takes_the_room_of_the_spare_save(machine_count):
+    world = create_world(machine_count, 600, archive_interval=250)
+    DiskCapacity(world, 2.99)
+    run_until_step(world, 240)
+    assert world.published.record.spare_saves and get_status(world).reason is None
+    run_until_step(world, 400)
+    assert not world.published.record.spare_saves
+    assert f"no room for a spare save on {min(world.disks)}" in get_status(world).reason
+    set_free_space(world, 100)
+    run_until_step(world, 550)
+    assert world.published.record.spare_saves and get_status(world).reason is None
 
 
 @pytest.mark.usefixtures("many_chunks")
@@ -231,3 +264,15 @@ def test_tight_disk_deletes_surplus_copies_as_fast_as_archives_are_added(monkeyp
     run_until_step(world, 400)
     chunks = range(world.chunk_count)
     assert max(len(world.list_copies(150, chunk)) for chunk in chunks) == 3
+
+
+@pytest.mark.parametrize(("archive_interval", "is_reserve_large"), [(2, True), (200, False)])
+def test_deletions_free_room_for_the_archives_until_the_next_probe(
+    archive_interval, is_reserve_large
+):
+    world = create_world(8, 10_000, archive_interval=archive_interval)
+    run_until_step(world, 230)
+    assert count_fewest_copies(world, 200) == 6
+    set_free_space(world, 25)  # more than three saves and 16 archives
+    run_until_step(world, 280)
+    assert count_fewest_copies(world, 200) == (3 if is_reserve_large else 6)

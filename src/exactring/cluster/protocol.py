@@ -128,6 +128,8 @@ class MachineState(Message, frozen=True, kw_only=True):
     defect: CommitDefect | None = None  # answers only a Commit, which was not stored
     is_history_readable: bool = True  # if not, the next Commit must have the job and all entries
     free_byte_count: Natural | None = None  # of the disk; None if unknown
+    # The chunk files' size by step, without old archives. Answers a Probe, or if space is low.
+    step_byte_counts: dict[int, Natural] = {}
     file_system_id: str | None = None  # equal on the machines that share free_byte_count
     vote_transfers: tuple[VoteTransfer, ...] = ()
     is_restored: bool = False  # the directory was copied or restored since its last publication
@@ -341,6 +343,7 @@ class DeleteSurplus(Message, frozen=True):
     epoch: Natural
     free_byte_count: Natural
     copies: list[SurplusCopy]
+    peers: list[Peer]  # the machines at the addresses of copies
 
 
 class UploadChunks(Message, frozen=True):

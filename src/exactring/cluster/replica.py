@@ -1,6 +1,7 @@
 """A machine's history as a participant of the commit protocol."""
 
 import itertools
+import math
 import shutil
 from collections.abc import Callable, Iterable, Sequence
 from contextlib import closing
@@ -21,6 +22,7 @@ from exactring.cluster.protocol import (
 from exactring.job.hashes import hash_job
 from exactring.storage.commit_defects import CommitDefect
 from exactring.storage.commit_record import (
+    CommitRecord,
     VoteTransfer,
 )
 from exactring.storage.directories.file_systems import read_file_system_id
@@ -36,8 +38,12 @@ from exactring.storage.ledger.entry import (
 from exactring.system.decoding import DECODE_ERRORS
 from exactring.system.locks import wait_for_lock
 
+_LOW_SPACE_SAVE_COUNT = 8  # with room for more, a spare save fits whatever the steps' sizes are
+
 
 class Replica(HistoryStore):
+    _save_byte_count: float = math.inf  # of the largest step at the last count
+
     def read_machine_state(self, *, has_listing: bool = False) -> MachineState:
         """Return the state, which the leader takes as proof that it is durable."""
         state = self._state_file.read_durable_state()
@@ -46,6 +52,9 @@ class Replica(HistoryStore):
             states = self.checkpoints.list_states()
             listing = {step: encode_listing(keys) for step, keys in states.items() if keys}
         manifest_hashes = tuple(self._read_manifests(state.record)) if state.record else ()
+        # Before the steps' sizes, so that a deletion in between cannot count twice.
+        free_byte_count = shutil.disk_usage(self._history_directory).free
+        is_space_low = free_byte_count < _LOW_SPACE_SAVE_COUNT * self._save_byte_count
         return replace(
             _describe_state(state),
             manifest_hashes=manifest_hashes,
@@ -54,7 +63,10 @@ class Replica(HistoryStore):
             is_history_readable=self._is_readable(state),
             is_restored=self._state_file.is_restored(state),
             listing=listing,
-            free_byte_count=shutil.disk_usage(self._history_directory).free,
+            free_byte_count=free_byte_count,
+            step_byte_counts=self._count_step_bytes(state.record)
+            if is_space_low or has_listing
+            else {},
             file_system_id=read_file_system_id(self._history_directory.stat().st_dev),
         )
 
@@ -75,6 +87,12 @@ class Replica(HistoryStore):
             state = self._state_file.read_state()
             released = replace(_add_transfers(state, [transfer]), promised_leader_id="")
             self._state_file.write_records(state, released)
+
+    def _count_step_bytes(self, record: CommitRecord | None) -> dict[int, int]:
+        archives = set(record.archives).difference(record.recent_saves) if record else ()
+        byte_counts = self.checkpoints.count_step_bytes([item.step for item in archives])
+        self._save_byte_count = max(byte_counts.values(), default=math.inf)
+        return byte_counts
 
     def store_file_part(self, request: StoreFilePart) -> None:
         with wait_for_lock(self._lock_path):

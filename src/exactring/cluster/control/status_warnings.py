@@ -17,7 +17,17 @@ def add_warnings(term: TermState, state: State, reason: str | None) -> str | Non
         f"the machine name {name} is taken, so the worker on {host} needs another --machine"
         for name, host in term.roster.list_name_conflicts()[:MAX_NAMED_CONFLICTS]
     )
-    return "; ".join(filter(None, (reason, *conflicts))) or None
+    low_space = _describe_low_space(term) if state == "running" else None
+    return "; ".join(filter(None, (reason, low_space, *conflicts))) or None
+
+
+def _describe_low_space(term: TermState) -> str | None:
+    if not (names := term.context.low_space_machines):
+        return None
+    return (
+        f"no room for a spare save on {format_names(list(names))}, so losing all holders of a "
+        "chunk may recompute from the backup or step 0"
+    )
 
 
 def _trains_without_quorum(term: TermState) -> bool:

@@ -8,6 +8,7 @@ copies again, so a copy is left out only for as long as the fault lasts.
 """
 
 import contextlib
+import fcntl
 import functools
 import os
 import secrets
@@ -24,6 +25,7 @@ from exactring.storage.checkpoints.chunk_file import (
 from exactring.storage.checkpoints.file_deletion import delete_matching_files
 from exactring.storage.checkpoints.manifest import hash_manifest, split_hashes
 from exactring.system.files import TEMPORARY_SUFFIX, create_directory, sync_directory, write_durably
+from exactring.system.locks import wait_for_shared_lock
 
 _DAMAGED, _UNREADABLE = _MARKER_SUFFIXES = ".damaged", ".unreadable"
 _MANIFEST_NAME_PATTERN = r"[0-9a-f]{64}\.manifest"
@@ -110,13 +112,27 @@ class CheckpointStore:
                     with contextlib.suppress(OSError):
                         path.unlink()
 
-    def count_other_bytes(self, steps: Collection[int]) -> int:
-        """Return the size of the chunk files of all steps except steps."""
-        byte_count = 0
-        for step in set(self._list_steps()).difference(steps):
+    def count_step_bytes(self, omitted_steps: Collection[int]) -> dict[int, int]:
+        """Return the size of each other step's chunk files, unfinished ones included."""
+        byte_counts = {}
+        for step in set(self._list_steps()).difference(omitted_steps):
             with contextlib.suppress(FileNotFoundError):  # a deleted step's bytes are free
-                byte_count += sum(p.stat().st_size for p in self._list_files(step, "*.chunks"))
-        return byte_count
+                paths = self._list_files(step, "*.chunks*")
+                byte_counts[step] = sum(path.stat().st_size for path in paths)
+        return {step: byte_count for step, byte_count in byte_counts.items() if byte_count}
+
+    def delete_chunk_file(self, path: Path, may_delete: Callable[[], bool]) -> None:
+        """Delete path if may_delete(), which is atomic for the callers of wait_for_deletions."""
+        with path.open("r+b") as file:
+            fcntl.flock(file, fcntl.LOCK_EX)
+            if may_delete():
+                path.unlink()
+
+    def wait_for_deletions(self, step: int) -> None:
+        """Return once each delete_chunk_file in step whose may_delete has begun is complete."""
+        for path in self._list_files(step, "*.chunks"):
+            with contextlib.suppress(OSError), wait_for_shared_lock(path):
+                pass
 
     def delete_later_chunks(self, last_step: int, retained_step: int) -> None:
         """Delete the chunk files after last_step, except those of retained_step."""

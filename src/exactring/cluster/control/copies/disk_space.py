@@ -8,7 +8,9 @@ from exactring.job.layout import STATE_BYTES_PER_VALUE
 MAX_RESERVED_ARCHIVE_COUNT = 16  # a job with more may be meant to be stopped long before its end
 
 
-def count_reserved_bytes(context: Context, step: int, machine_count: int) -> tuple[int, int]:
+def count_reserved_bytes(
+    context: Context, step: int, machine_count: int, imminent_archive_count: int = 0
+) -> tuple[int, int]:
     """Return each machine's bytes for the rolling saves, and for the archives, after step."""
     run = context.run
     if step >= run.job.steps:
@@ -17,14 +19,18 @@ def count_reserved_bytes(context: Context, step: int, machine_count: int) -> tup
     state_bytes = STATE_BYTES_PER_VALUE * context.layout.parameter_count
     save_bytes = replica_count * state_bytes // machine_count
     later_count = (run.job.steps - step) // context.archives.interval + 1
-    archive_count = min(later_count, MAX_RESERVED_ARCHIVE_COUNT)
+    archive_count = min(later_count, MAX_RESERVED_ARCHIVE_COUNT + imminent_archive_count)
     return RESERVED_SAVE_COUNT * save_bytes, archive_count * save_bytes
 
 
 class CopyBudget:
     """What each machine may copy in one round of a repair."""
 
-    def __init__(self, context: Context, step: int, machines: list[Machine]) -> None:
+    def __init__(
+        self, context: Context, step: int, machines: list[Machine], headrooms: dict[Machine, float]
+    ) -> None:
+        """headrooms is the result of SpareSaves.compute_headrooms."""
+        self._headrooms = {m.id.name: headrooms.get(m, 0.0) for m in machines}
         save_bytes, self._archive_bytes = count_reserved_bytes(context, step, len(machines) or 1)
         self._sizes = (STATE_BYTES_PER_VALUE * context.layout.chunk_value_counts).tolist()
         self._save_bytes = save_bytes
@@ -34,7 +40,9 @@ class CopyBudget:
             if machine.state and machine.state.free_byte_count is not None
         }
 
-    def take_space(self, is_permanent: bool, machine: str, chunk: int, is_required: bool) -> bool:
+    def take_space(
+        self, is_permanent: bool, is_spare_save: bool, machine: str, chunk: int, is_required: bool
+    ) -> bool:
         """Return whether chunk fits on machine, and then count it.
 
         A copy is_required if it is the second, or the first in a second zone. Saved data comes
@@ -45,7 +53,9 @@ class CopyBudget:
             return True
         reserved = self._save_bytes + is_permanent * self._archive_bytes
         reserved = self._save_bytes // RESERVED_SAVE_COUNT if is_required else reserved
-        if free_byte_count - self._sizes[chunk] < reserved:
+        has_headroom = is_spare_save and self._sizes[chunk] <= self._headrooms[machine]
+        if free_byte_count - self._sizes[chunk] < reserved and not has_headroom:
             return False
+        self._headrooms[machine] -= self._sizes[chunk]
         self._free_byte_counts[machine] -= self._sizes[chunk]
         return True

@@ -119,11 +119,12 @@ class Repair:
         if (
             record.spare_saves
         ):  # an archive that is also the spare save needs only the room for that
-            spares[record.spare_saves[-1]] = self._spares.plan_save_copies(machines)
+            spares[record.spare_saves[-1]] = self._spares.plan_save_copies(machines, record)
         self._settled = set()
         fetches: dict[Machine, list[tuple[int, protocol.Fetch]]] = {}
         chunk_counts: Counter[Machine] = Counter()
-        is_partial, budget = False, CopyBudget(context, record.step, machines)
+        headrooms = self._spares.compute_headrooms(machines, record) if record.spare_saves else {}
+        is_partial, budget = False, CopyBudget(context, record.step, machines, headrooms)
         settled_inputs: set[object] = set()  # that need no copy; most archives have the same
         for checkpoint in reversed(checkpoints):
             if is_partial := max(chunk_counts.values(), default=0) >= ROUND_CHUNK_COUNT:
@@ -132,11 +133,12 @@ class Repair:
                 spare = spares.get(checkpoint, NO_COPIES)
                 spare = spare._replace(receivers=spare.receivers - busy)
                 is_permanent = checkpoint not in (*record.recent_saves, *record.spare_saves)
-                take_space = partial(budget.take_space, is_permanent)
+                is_spare_save = checkpoint in record.spare_saves
+                take_space = partial(budget.take_space, is_permanent, is_spare_save)
                 listings = (machine.listing for machine in self._roster.machines.values())
                 inputs = (
                     tuple(listing.get_chunk_mask(checkpoint, manifest) for listing in listings),
-                    (spare.copy_count, frozenset(spare.receivers), is_permanent),
+                    (spare.copy_count, frozenset(spare.receivers), is_permanent, is_spare_save),
                     context.external_checkpoints.find_copy(checkpoint, context.now_s) is None,
                 )
                 copies = []

@@ -7,10 +7,12 @@ one has its spare copies, which bounds the recomputation after the loss of those
 import math
 from collections import Counter, defaultdict
 from collections.abc import Callable, Sequence
+from functools import partial
 from typing import NamedTuple
 
 from exactring.cluster.control.commit.publisher import Publisher
 from exactring.cluster.control.context import Context
+from exactring.cluster.control.copies.headroom import compute_headrooms
 from exactring.cluster.control.roster import Machine, Worker
 from exactring.cluster.settings import RunOptions
 from exactring.job.layout import STATE_BYTES_PER_VALUE, Layout
@@ -28,7 +30,8 @@ COPY_DURATION_SHARE = 0.25  # of the interval; copies that take longer shorten i
 # Receiving and serving this much takes 1.7% of a core. A spare save that still lacks copies is not
 # replaced before they could be made at this rate, or a large state might never get them.
 MAX_RECEIVED_BYTES_PER_THREAD_S = 2_000_000
-# Spare copies leave room for this many saves: two more rolling ones and an archive.
+# Spare copies leave room for this many saves: two more rolling ones and an archive. With less, one
+# copy of one spare save may still fit (headroom.py).
 RESERVED_SAVE_COUNT = 3
 # Room for archives beyond these is freed when it is needed, by deleting surplus copies.
 MAX_RESERVED_ARCHIVE_COUNT = 2000
@@ -78,8 +81,26 @@ class SpareSaves:
     def count_copies(self, machine_count: int) -> int:
         return count_spare_copies(self._context.run.options, self._context.layout, machine_count)
 
-    def plan_save_copies(self, machines: list[Machine]) -> SpareCopies:
-        """Return as many copies of a spare save as leave room for the job's own saves."""
+    def compute_headrooms(
+        self, machines: list[Machine], record: CommitRecord
+    ) -> dict[Machine, float]:
+        """Return each machine's room for a single spare save's copies; none if any has none."""
+        if len(record.spare_saves) > 1 or not self.count_copies(len(machines)):
+            return {}
+        get_save_bytes = partial(self._count_save_bytes, machine_count=len(machines))
+        has_backup = self._context.run.options.backup_path is not None
+        headrooms = compute_headrooms(machines, record, get_save_bytes, has_backup)
+        return headrooms if min(headrooms.values(), default=0) >= 0 else {}
+
+    def plan_save_copies(self, machines: list[Machine], record: CommitRecord) -> SpareCopies:
+        """Return the copies that the newest spare save of record gets."""
+        copies = self._plan_copies_with_reserve(machines)
+        if copies.copy_count <= 1 and self.compute_headrooms(machines, record):
+            return SpareCopies(1, frozenset(machines))
+        return copies
+
+    def _plan_copies_with_reserve(self, machines: list[Machine]) -> SpareCopies:
+        """Return as many copies of a spare save as leave room for RESERVED_SAVE_COUNT saves."""
         max_count = self.count_copies(len(machines))
         if max_count == 0 or not self._may_retain_save(machines, RESERVED_SAVE_COUNT):
             return NO_COPIES
@@ -134,7 +155,10 @@ class SpareSaves:
             for machine in machines if self._has_released_saves else ():
                 machine.is_stale = True  # its free space has grown
             self._has_released_saves = False
-            if may_release and not self._may_retain_save(machines, MIN_FREE_SAVE_COUNT):
+            if may_release and not (
+                self._may_retain_save(machines, MIN_FREE_SAVE_COUNT)
+                or self.compute_headrooms(machines, record)
+            ):
                 self._release_saves(publisher)
                 return False
         next_save_at_s = max(now_s, self._newest_at_s + self._save_interval_s)
@@ -144,14 +168,35 @@ class SpareSaves:
         if step == 0:  # it is an archive, or needs no disk
             self._chosen_at_s = self._newest_at_s
             return False
-        if self.plan_save_copies(machines).copy_count:
-            self._chosen_at_s = self._newest_at_s
+        if self._has_room_for_new_save(machines, record):
+            self._chosen_at_s, self._context.low_space_machines = self._newest_at_s, ()
             kept = record.spare_saves[1:] if is_older_obsolete() else record.spare_saves[:1]
             publisher.update_record(spare_saves=(*kept, newest))
             return True
         if may_release:  # a later save may fit instead
             self._release_saves(publisher)
+        elif not (record.spare_saves or self._has_released_saves):
+            self._report_low_space(machines)
         return False
+
+    def _has_room_for_new_save(self, machines: list[Machine], record: CommitRecord) -> bool:
+        if self._plan_copies_with_reserve(machines).copy_count:
+            return True
+        headrooms = {} if record.spare_saves else self.compute_headrooms(machines, record)
+        return min(headrooms.values(), default=0) >= self._state_byte_count / len(machines)
+
+    def _report_low_space(self, machines: list[Machine]) -> None:
+        if not self.count_copies(len(machines)):
+            self._context.low_space_machines = ()
+        elif all(machine.is_current for machine in machines):
+            others = self._list_machines_with_space(machines, RESERVED_SAVE_COUNT, 1)
+            names = sorted(machine.id.name for machine in machines if machine not in others)
+            self._context.low_space_machines = tuple(names)
+
+    def _count_save_bytes(self, machine: Machine, machine_count: int) -> float:
+        replica_count = self._context.run.options.count_replicas(machine_count, machine_count)
+        mean_bytes = replica_count * self._state_byte_count / machine_count
+        return max(mean_bytes, self._held_byte_counts[machine.id.name])
 
     def _release_saves(self, publisher: Publisher) -> None:
         publisher.update_record(spare_saves=())
@@ -167,14 +212,13 @@ class SpareSaves:
         self, machines: list[Machine], save_count: int, spare_count: int
     ) -> frozenset[Machine]:
         """Return those with room for their share of save_count saves and spare_count copies."""
-        run, machine_count = self._context.run, len(machines) or 1
-        replica_count = run.options.count_replicas(machine_count, machine_count)
+        machine_count = len(machines) or 1
         copy_bytes = self._state_byte_count / machine_count
         states = {machine: machine.state for machine in machines if machine.state}
         keys = {machine: state.file_system_id or machine for machine, state in states.items()}
         byte_counts = defaultdict[object, float](float)  # by file system
         for machine, key in keys.items():
-            save_bytes = max(replica_count * copy_bytes, self._held_byte_counts[machine.id.name])
+            save_bytes = self._count_save_bytes(machine, machine_count)
             byte_counts[key] += save_count * save_bytes + spare_count * copy_bytes
         return frozenset(
             machine

@@ -4,7 +4,7 @@ A repair during an outage and a handover leave them, once the absent machines ha
 """
 
 import math
-from collections import defaultdict
+from collections import defaultdict, deque
 from weakref import WeakKeyDictionary
 
 from exactring.cluster import protocol
@@ -27,6 +27,7 @@ class SurplusCopies:
         # A deletion frees only the reserved space, so these must be asked again after an archive.
         self._deleting: set[Machine] = set()
         self._archive_count = 0
+        self._archive_counts: deque[tuple[float, int]] = deque()  # with the time of their round
         self._next_round_at_s = context.now_s
 
     def request_deletions(self, published: History) -> list[Worker]:
@@ -45,7 +46,8 @@ class SurplusCopies:
             self._archive_count = archive_count
             while self._deleting:
                 del self._asked_at_s[self._deleting.pop()]
-        byte_count = sum(count_reserved_bytes(context, published.record.step, len(machines)))
+        step, recent_count = published.record.step, self._count_recent_archives(archive_count)
+        byte_count = sum(count_reserved_bytes(context, step, len(machines), recent_count))
         low_space = [m for m in machines if _get_free_bytes(m) < byte_count or self._is_full(m)]
         low_space = sorted(filter(self._is_due, low_space), key=_get_free_bytes)
         requests: defaultdict[Machine, list[protocol.SurplusCopy]] = defaultdict(list)
@@ -61,10 +63,23 @@ class SurplusCopies:
         self._asked_at_s.update(dict.fromkeys(requests or low_space, context.now_s))
         self._deleting.update(requests)
         workers = [machine.choose_worker() for machine in requests]
+        peers = [
+            protocol.Peer(m.id, m.choose_worker().address, m.zone) for m in machines if workers
+        ]
         for worker, copies in zip(workers, requests.values(), strict=True):
-            request = protocol.DeleteSurplus(context.epoch, byte_count, copies)
+            addresses = {address for copy in copies for address in copy.addresses}
+            holders = [peer for peer in peers if peer.address in addresses]
+            request = protocol.DeleteSurplus(context.epoch, byte_count, copies, holders)
             context.send(worker.connection_id, request)
         return workers
+
+    def _count_recent_archives(self, archive_count: int) -> int:
+        """Return those of the last RETRY_INTERVAL. As many may follow before a disk is probed."""
+        now_s, counts = self._context.now_s, self._archive_counts
+        counts.append((now_s, archive_count))
+        while counts[0][0] < now_s - RETRY_INTERVAL * self._context.timeout_s:
+            counts.popleft()
+        return archive_count - counts[0][1]
 
     def _is_full(self, machine: Machine) -> bool:
         """A quarantined machine does not report its free space, but checks that itself."""

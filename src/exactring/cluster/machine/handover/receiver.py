@@ -100,6 +100,7 @@ class CopyReceiver:
 
     def _receive_chunks(self, connection: Connection, offer: ChunkOffer) -> None:
         store, step = Replica(self._open_run(offer.run)).checkpoints, offer.step
+        store.wait_for_deletions(step)  # a later one finds that the sender is leaving
         stored = zip(offer.keys, store.read_chunks(step, offer.keys), strict=True)
         missing = [key for key, state in stored if state is None]
         if len(missing) < len(offer.keys):

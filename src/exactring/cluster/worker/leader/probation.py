@@ -119,7 +119,9 @@ def _check_disk(resources: Resources, byte_count: int, retention: Retention | No
     path.unlink()
     free_byte_count = shutil.disk_usage(directory).free
     if retention and free_byte_count < byte_count:  # its generation first deletes the other saves
-        free_byte_count += resources.history.checkpoints.count_other_bytes(retention.steps)
+        free_byte_count += sum(
+            resources.history.checkpoints.count_step_bytes(retention.steps).values()
+        )
     if free_byte_count < byte_count:
         raise ExactringError(
             f"{directory} has {free_byte_count} free bytes, and a save needs {byte_count}"
