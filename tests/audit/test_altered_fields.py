@@ -44,8 +44,6 @@ CLAIMS = {
     r"lineage.json/parent/(?!weights_hash).*": ("Parent bundle of the warm start", "NOT checked"),
     r"lineage.json/\w*exclusions/.*": None,
     r"events.jsonl/.*": ("Workers and failures", "the hash chain does not cover"),
-    r"preprocessing/distributions.json/.*": ("Training window", "NOT checked"),
-    r"preprocessing/notation.json/.*": None,
 }
 
 
@@ -102,7 +100,10 @@ def render_sections(bundle, output):
     "name",
     [
         *("bundle.json", "job.json", "ledger.jsonl", "lineage.json", "events.jsonl"),
-        *(f"preprocessing/{name}.json" for name in ("manifest", "notation", "distributions")),
+        *(
+            f"preprocessing/{name}.json"
+            for name in ("manifest", "package", "notation", "distributions")
+        ),
     ],
 )
 def test_each_altered_field_is_refused_or_shown_as_a_claim(bundle, tmp_path, name):

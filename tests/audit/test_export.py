@@ -1,6 +1,7 @@
 import shutil
 
 import pytest
+from msgspec.structs import replace
 
 from exactring import api
 from exactring.audit.export import export_bundle
@@ -9,6 +10,7 @@ from exactring.errors import InputError
 from exactring.saved_state import sources
 from exactring.saved_state.bundle import Bundle
 from exactring.saved_state.chunk_reader import ChunkUnavailableError
+from exactring.storage.directories.history import HistoryStore
 from exactring.storage.directories.run_directory import read_cluster_info
 from tests.support.bundles import train_and_export
 from tests.support.commands import (
@@ -71,7 +73,10 @@ def test_a_lost_archive_is_reported_and_recomputed(
 def test_an_archive_that_cannot_be_recomputed_is_an_error(run_directory, tmp_path):
     for path in run_directory.glob("machines/*/checkpoints/step-000000008/*.chunks"):
         path.unlink()
-    next(run_directory.glob("coordinator/preprocessing/*.path")).write_text(str(tmp_path / "moved"))
+    mirror = HistoryStore(run_directory / "coordinator")
+    history = mirror.read_history(is_published=True)
+    record = replace(history.record, dataset_path=str(tmp_path / "moved"))
+    mirror.store_published(replace(history, record=record))
     result = run_command("export", run_directory, "--output", tmp_path / "new", exit_code=5)
     assert "step 8 is lost" in result.stderr
     assert verify_bundle(tmp_path / "new").checkpoint_steps == [4, 12]

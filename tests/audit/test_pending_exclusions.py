@@ -1,5 +1,6 @@
 """`verify --expect` on an unfinished run, whose ledger lacks the exclusions of later steps."""
 
+import json
 import shutil
 
 import pytest
@@ -75,3 +76,13 @@ def test_only_an_unfinished_bundle_may_lack_later_exclusions(original, tmp_path)
     job_text = f"{JOB}\n[[data.exclusions]]\nstart = 5\nstop = 9\n"
     bundle = build_bundle(tmp_path, build_rows(0), job_text, keys=["id"])
     assert "NOT verified either" not in run_command("verify", bundle).stdout
+
+
+def test_result_names_the_first_step_whose_exclusions_are_unconfirmed(original, tmp_path):
+    bundle, summary = shutil.copytree(original.directory, tmp_path / "copy"), original.summary
+    for value in (summary.job_hash, original.compute_hash()):
+        assert verify_bundle(bundle, [summary.chain_hash, value]).unconfirmed_from_step is None
+    forge_job(bundle, exclusions=())
+    result = run_command("verify", bundle, "--expect", summary.chain_hash, "--json")
+    assert json.loads(result.stdout)["unconfirmed_from_step"] == 2
+    assert "exclusions from step 2 on are NOT verified" in result.stderr

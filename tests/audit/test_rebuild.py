@@ -17,7 +17,6 @@ from exactring.audit.verify import verify_bundle
 from exactring.errors import InputError, MismatchError
 from exactring.ingest.distributions.drift import DriftCheck
 from exactring.ingest.options import ColumnFilter
-from exactring.saved_state.checksums import write_checksums
 from tests.support.audit.rebuild import (
     JOB,
     ROW_COUNT,
@@ -26,6 +25,7 @@ from tests.support.audit.rebuild import (
     edit_lineage,
     write_rows,
 )
+from tests.support.bundles import convert_to_format_1
 from tests.support.commands import run_command
 
 JOB_EXCLUSION = '[[data.exclusions]]\ncolumn = "id"\nvalues = ["L150"]\n'
@@ -277,5 +277,5 @@ def test_a_drift_that_prepare_accepted_is_not_refused(tmp_path, monkeypatch):
         patch.setattr(DriftCheck, "_find_new_sentinels", lambda _: ())
         bundle = build_bundle(tmp_path, source, preprocessing=first)
     (bundle / "preprocessing" / "distributions.json").unlink()
-    write_checksums(bundle)
+    convert_to_format_1(bundle)
     assert rebuild_dataset(bundle, source, tmp_path / "rebuilt").warnings == []

@@ -6,9 +6,10 @@ import pytest
 
 from exactring import api
 from exactring.audit.run_settings import load_run_settings
+from exactring.cluster.coordinator.job_inputs import store_job_inputs
 from exactring.cluster.settings import RunOptions
 from exactring.object_store import StoreUnavailableError
-from exactring.storage.directories.resolved_job import store_job_inputs
+from exactring.storage.blob_store import open_run_blobs
 from tests.support.audit.rebuild import JOB, build_bundle, build_rows
 from tests.support.s3_server import BUCKET, S3Server, requires_s3
 
@@ -25,7 +26,7 @@ def test_the_job_is_restored_in_an_outage_unless_its_dataset_changed(tmp_path, m
         server.configure_clients(monkeypatch)
         for path in filter(lambda item: item.is_file(), bundle.rglob("*")):
             server.write_object(str(path.relative_to(tmp_path)), path.read_bytes())
-        store_job_inputs(expected := load_settings(), tmp_path / "child")
+        store_job_inputs(expected := load_settings(), open_run_blobs(tmp_path / "child"))
         assert not load_settings().is_restored
         server.inject_fault = lambda request: (503, "SlowDown")
         monkeypatch.setattr("exactring.object_store.operations._FIRST_BACKOFF_S", 0)

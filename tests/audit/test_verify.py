@@ -114,8 +114,8 @@ def test_only_an_expected_hash_catches_a_rebuilt_chain(bundle):
 def test_other_directories_and_formats_are_bad_input(bundle, tmp_path):
     with pytest.raises(InputError, match="not a bundle"):
         verify_bundle(tmp_path)
-    edit_summary(bundle, format_version=2)
-    with pytest.raises(InputError, match="format_version 2"):
+    edit_summary(bundle, format_version=3)
+    with pytest.raises(InputError, match="format_version 3"):
         verify_bundle(bundle)
 
 

@@ -234,24 +234,6 @@ def test_the_status_of_a_backup_names_a_damaged_preprocessing_file(original, tmp
         flip_bit(backup / "preprocessing" / name)
 
 
-@pytest.mark.parametrize("source", ["backup", "run"])
-def test_a_damaged_sidecar_is_never_exported(original, tmp_path, source):
-    directory = shutil.copytree(original / source, tmp_path / source)
-    (path,) = directory.rglob("*.notation")
-    expected = path.read_bytes()
-    copy_path = path.with_name(hashlib.sha256(expected).hexdigest())
-    for damaged in (path, copy_path, path.with_suffix(".notation.sha256")):
-        flip_bit(damaged, 20)
-        assert open_run(directory).read_sidecar(path.stem, "notation") == expected
-        flip_bit(damaged, 20)
-    path.unlink()
-    assert open_run(directory).read_sidecar(path.stem, "notation") == expected
-    flip_bit(copy_path)
-    result = run_command("export", directory, "--output", tmp_path / "bundle", exit_code=4)
-    assert path.name in result.stderr
-    assert source == "run" or path.name in open_run(directory).read_status().backup_error
-
-
 def test_a_thread_reads_a_backup_after_the_main_thread_has_returned(original, tmp_path):
     code = (
         "import sys, threading; from exactring import api;"
@@ -263,7 +245,8 @@ def test_a_thread_reads_a_backup_after_the_main_thread_has_returned(original, tm
 
 
 def test_a_damaged_sidecar_of_the_coordinator_reaches_no_backup_and_no_reader(original, tmp_path):
-    (expected,) = original.glob("backup/preprocessing/*.notation")
+    name = hashlib.sha256((original / "dataset/distributions.json").read_bytes()).hexdigest()
+    expected = original / "backup/preprocessing" / name
     with ExitStack() as stack:
         options = "--backup", tmp_path / "backup"
         _, url = start_coordinator(stack, original / "job.toml", tmp_path / "run", *options)
@@ -272,5 +255,5 @@ def test_a_damaged_sidecar_of_the_coordinator_reaches_no_backup_and_no_reader(or
         for name in "ab":
             start_machine(stack, url, tmp_path / name)
         wait_for_status(url, lambda item: item.backup_step)
-        assert open_run(url).read_sidecar(expected.stem, "notation") == expected.read_bytes()
+        assert open_run(url).read_blob_part(name, 0) == expected.read_bytes()
     assert (tmp_path / "backup/preprocessing" / expected.name).read_bytes() == expected.read_bytes()

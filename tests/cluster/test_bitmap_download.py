@@ -10,9 +10,9 @@ from exactring.cluster.worker.engine import create_engine
 from exactring.cluster.worker.leader.probation import run_probation
 from exactring.cluster.worker.resources import Resources
 from exactring.cluster.worker.state.retained_state import RetainedTrainingState
-from exactring.datasets import bitmap_cache
 from exactring.job.spec import Exclusion, RecordSet
 from exactring.kernels.threads import ThreadPool
+from exactring.storage import blob_store
 from tests.support.jobs import build_job
 
 
@@ -29,10 +29,10 @@ def test_each_part_is_progress_and_no_disk_stall(tmp_path, monkeypatch):
     def read_bitmap_part(_client, _bitmap_hash, part_index):
         progress_counts.append(watchdog.progress_count)
         stall_times_s.append(watchdog.measure_stall_s())
-        return bitmap[25 * part_index :][:25]
+        return bitmap[30 * part_index :][:30]
 
-    monkeypatch.setattr(bitmap_cache, "BITMAP_PART_BYTES", 25)
-    monkeypatch.setattr(CoordinatorClient, "read_bitmap_part", read_bitmap_part)
+    monkeypatch.setattr(blob_store, "PART_BYTES", 30)
+    monkeypatch.setattr(CoordinatorClient, "read_blob_part", read_bitmap_part)
     probation = Probation(SimpleNamespace(job=job, dataset_path=None, step=0, last_step=1), [0], 2)
     run_probation(
         resources,

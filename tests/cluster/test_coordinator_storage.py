@@ -35,7 +35,7 @@ def storage(tmp_path, backend):
         storage = CoordinatorStorage(ControlStore(backend, "http://a"), lock)
         storage.store.poll()
         asyncio.run(storage.open_mirror())
-        asyncio.run(storage.record_history(storage.store.term_id, HISTORY, {}))
+        asyncio.run(storage.record_history(storage.store.term_id, HISTORY))
         asyncio.run(storage.record_epoch(storage.store.term_id, 17))
         yield storage
         asyncio.run(storage.close())
@@ -86,7 +86,7 @@ def test_unreadable_history_is_replaced_by_the_next_record(storage, tmp_path, mo
     fail_reads(monkeypatch, tmp_path, pattern)
     assert asyncio.run(storage.open_mirror()) is None
     assert not list(tmp_path.glob("history.damaged-*"))
-    asyncio.run(storage.record_history(storage.store.term_id, HISTORY, {}))
+    asyncio.run(storage.record_history(storage.store.term_id, HISTORY))
     assert asyncio.run(storage.open_mirror()) == HISTORY
 
 

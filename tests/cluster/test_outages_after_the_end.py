@@ -85,7 +85,7 @@ def test_a_stop_repeats_a_comparison_that_has_failed(tmp_path, monkeypatch):
         _, url, _ = finish_job(stack, tmp_path, "--backup-interval", 1)
         marker, replacement = tmp_path / "backup/backup.json", tmp_path / "replacement"
         content = marker.read_bytes()
-        replacement.write_bytes(content.replace(b'"format_version":1', b'"format_version":9'))
+        replacement.write_bytes(content.replace(b'"format_version":2', b'"format_version":9'))
         replacement.replace(marker)
         wait_for_status(url, lambda status: status.backup_error)
         marker.write_bytes(content)

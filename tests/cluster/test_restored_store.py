@@ -33,7 +33,7 @@ async def run_term(directory, publishes=True, histories=()):
         is_restored = log.is_store_restored
         await storage.open_mirror()
         for history in histories:
-            await storage.record_history(store.term_id, history, {})
+            await storage.record_history(store.term_id, history)
         if publishes:
             await log.record_publication(store.term_id)
         await storage.close()

@@ -8,11 +8,14 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
-from exactring.cluster import protocol
-from exactring.cluster.control.commit.file_transfer import build_store_request
-from exactring.cluster.control.commit.revisions import cache_exclusion_hashes, choose_revision
+from exactring.cluster.control.commit.blob_transfer import build_store_request
+from exactring.cluster.control.commit.revisions import (
+    add_converted_hashes,
+    cache_exclusion_hashes,
+    choose_revision,
+)
 from exactring.cluster.control.context import Context
-from exactring.cluster.control.events import Resign, Term, Tick
+from exactring.cluster.control.events import BlobsLoaded, Resign, Term, Tick
 from exactring.cluster.control.leader import Leader
 from exactring.cluster.replica import Replica
 from exactring.cluster.run_checks import check_run_settings
@@ -23,6 +26,7 @@ from exactring.job import record_sets
 from exactring.job.hashes import hash_job, hash_job_settings
 from exactring.job.layout import Layout
 from exactring.job.spec import Exclusion, RecordSet
+from exactring.storage.blob_store import PART_BYTES, BlobStore
 from exactring.storage.commit_record import (
     EMPTY_HASH,
     CheckpointId,
@@ -76,8 +80,9 @@ def build_context(job, origin_step=None, **term_fields):
     return Context(run, Layout(job), term, 0.0, 0.0)
 
 
-def start_term(context, stored):
-    return choose_revision(context, stored, {EMPTY_HASH: b""})
+def start_term(context, stored, contents=()):
+    blobs = {hash_content(item): item for item in contents}
+    return choose_revision(context, stored, BlobsLoaded(frozenset(blobs), blobs))
 
 
 @pytest.mark.parametrize("may_be_outdated", [False, True])
@@ -142,15 +147,13 @@ def test_ledger_that_skipped_an_exclusion_is_not_continued():
 
 def test_follower_leads_only_with_the_bitmaps_of_the_stored_revision():
     bitmap = b"\x01" * -(-JOB.data.record_count // 8)
-    files = {hash_content(bitmap): bitmap}
     records = RecordSet(count=len(bitmap), bitmap_hash=hash_content(bitmap))
     exclusion = Exclusion(start=0, stop=JOB.data.record_count, from_step=10, records=records)
     stored = build_history([JOB, replace(JOB, exclusions=(exclusion,))], 4)
     with pytest.raises(InputError, match="no machine has the file"):
         start_term(build_context(JOB, may_be_outdated=True), stored)
     context = build_context(JOB, may_be_outdated=True)
-    assert choose_revision(context, stored, files) == stored
-    assert context.revision_files == files
+    assert start_term(context, stored, [bitmap]) == stored
 
 
 def test_leader_refuses_the_store_of_another_job():
@@ -168,17 +171,6 @@ def test_leader_with_an_unpublished_edit_waits_longer_for_the_machines(job, expe
     for count in range(1, expected_count + 1):
         actions = leader.handle(Tick(), count * context.timeout_s)
         assert any(isinstance(action, Resign) for action in actions) == (count == expected_count)
-
-
-def test_copy_of_a_history_includes_its_lineage(tmp_path):
-    lineage, stores = encode_lineage([1]), [Replica(tmp_path / name) for name in "ab"]
-    for store in stores:
-        store.open_for_writing()
-        store.store_promise(1, "leader")
-    stores[0].revision_files.store_files([lineage])
-    stores[0].store_published(build_history([JOB], 4, lineage_hash=hash_content(lineage)))
-    assert stores[1].store_delta(stores[0].read_delta(0, "", ()), "leader")
-    assert stores[1].read_machine_state().file_hashes == (hash_content(lineage),)
 
 
 def test_coordinator_refuses_an_edit_that_the_workers_would_refuse():
@@ -201,22 +193,25 @@ def test_merged_lineage_has_every_value_of_every_start(seed):
 
 def test_lineage_of_an_earlier_release_gets_its_hash():
     stored, lineage = build_history([JOB], 4, lineage_hash=None), encode_lineage([1])
-    context = build_context(JOB, unhashed_lineage=lineage)
-    lineage_hash = start_term(context, stored).record.lineage_hash
-    assert context.revision_files == {lineage_hash: lineage}
+    converted = replace(stored.record, lineage_hash=hash_content(lineage))
+    context = build_context(JOB, converted_record=converted)
+    assert start_term(context, add_converted_hashes(context, stored), [lineage]).record == converted
 
 
 @pytest.mark.parametrize("part_count", [0.5, 1, 2.5])
 def test_voter_receives_a_file_in_parts_and_again_after_damage(tmp_path, part_count):
-    content = random.Random(1).randbytes(int(part_count * protocol.FILE_PART_BYTES))
-    files = {(file_hash := hash_content(content)): content}
+    content, source = (
+        random.Random(1).randbytes(int(part_count * PART_BYTES)),
+        BlobStore(tmp_path / "source"),
+    )
+    file_hash = source.add_blob(content)
     for _ in range(2):
         store = Replica(tmp_path)
         store.open_for_writing()
         for _ in range(int(part_count) + 1):
-            store.store_file_part(build_store_request(store.read_machine_state(), files))
-        assert build_store_request(store.read_machine_state(), files) is None
-        offsets = range(0, len(content), protocol.FILE_PART_BYTES)
-        requests = (protocol.ReadFilePart(file_hash, offset) for offset in offsets)
-        assert b"".join(store.revision_files.read_part(r).content for r in requests) == content
+            request = build_store_request(store.read_machine_state(), [file_hash])
+            part = source.read_part(file_hash, request.part_index)
+            store.store_file_part(replace(request, content=part))
+        assert build_store_request(store.read_machine_state(), [file_hash]) is None
+        assert b"".join(store.blobs.read_part(file_hash, index) for index in range(3)) == content
         (tmp_path / "history/revisions" / file_hash).write_bytes(content[::-1])

@@ -14,8 +14,7 @@ from msgspec.structs import replace
 from exactring import api
 from exactring.audit.rebuild import rebuild_dataset
 from exactring.audit.verify import verify_bundle
-from exactring.datasets.bitmap_cache import BitmapCache, read_bitmap_part
-from exactring.errors import InputError, MismatchError
+from exactring.errors import MismatchError
 from exactring.ingest.keys.selected_records import SelectedRecords
 from exactring.ingest.options import ColumnFilter
 from exactring.job.hashes import hash_job, hash_job_settings
@@ -141,21 +140,6 @@ def test_selection_becomes_a_bitmap_above_the_limit_for_any_chunks(seed, monkeyp
     mask[100:300] = True
     included = excluded.find_included(np.arange(excluded.included_count))
     assert included.tolist() == np.flatnonzero(~mask).tolist()
-
-
-def test_damaged_copy_of_a_bitmap_is_fetched_again(tmp_path, monkeypatch):
-    monkeypatch.setattr("exactring.datasets.bitmap_cache.BITMAP_PART_BYTES", 100)
-    bitmaps, source = {}, tmp_path / "source"
-    records = build_bitmap(np.arange(10_007) % 3 == 0, bitmaps)
-    job = build_job(exclusions=[Exclusion(start=0, stop=10_007, records=records)])
-    cache = BitmapCache(tmp_path, lambda _, index: read_bitmap_part(source, index))
-    source.write_bytes(bytes(1251))
-    with pytest.raises(InputError, match="was altered"):
-        cache.load_bitmaps(job, None)
-    source.write_bytes(bitmaps[records.bitmap_hash].tobytes())
-    for _ in range(2):
-        np.testing.assert_equal(cache.load_bitmaps(job, None), bitmaps)
-        source.unlink(missing_ok=True)
 
 
 @pytest.mark.slow

@@ -18,6 +18,7 @@ from exactring import api
 from exactring.audit.run_settings import load_job_or_bundle, load_run_settings
 from exactring.cli.run_options import parse_size
 from exactring.cluster.control.roster import STALL_LIMIT
+from exactring.cluster.coordinator.job_inputs import store_job_inputs
 from exactring.cluster.network.chunk_transfer import receive_request
 from exactring.cluster.protocol import Member
 from exactring.cluster.settings import DEFAULT_FAILURE_TIMEOUT_S, RunOptions
@@ -37,7 +38,7 @@ from exactring.object_store import (
     join_path,
     parse_path,
 )
-from exactring.storage.directories.resolved_job import store_job_inputs
+from exactring.storage.blob_store import open_run_blobs
 from exactring.storage.directories.run_directory import read_event_log
 from exactring.transport.endpoint import Endpoint
 from tests.support.commands import (
@@ -347,7 +348,7 @@ def test_only_an_unchanged_job_file_is_restored_and_only_during_an_outage(
     def load_settings():
         return load_run_settings(job, RunOptions(), tmp_path / "run")
 
-    store_job_inputs(expected := load_settings(), tmp_path / "run")
+    store_job_inputs(expected := load_settings(), open_run_blobs(tmp_path / "run"))
     assert not load_settings().is_restored
     server.inject_fault = lambda request: (403, "AccessDenied")
     with pytest.raises(RequestRefusedError):

@@ -12,10 +12,11 @@ import pytest
 
 from exactring import api
 from exactring.audit.run_settings import load_run_settings
+from exactring.cluster.coordinator.job_inputs import store_job_inputs
 from exactring.cluster.settings import RunOptions
 from exactring.datasets.dataset import DatasetSource
 from exactring.object_store import RequestRefusedError, StoreUnavailableError, parse_path
-from exactring.storage.directories.resolved_job import store_job_inputs
+from exactring.storage.blob_store import open_run_blobs
 from tests.support import commands, s3_server
 from tests.support.commands import (
     ENDLESS_STEP_COUNT,
@@ -114,7 +115,9 @@ def test_a_job_is_restored_while_credentials_are_expired(
     (job := tmp_path / "job.toml").write_text(
         f'steps = 10\nglobal_batch_size = 64\ndata.path = "{dataset}"\nmodel.hidden_sizes = [16]\n'
     )
-    store_job_inputs(load_run_settings(job, RunOptions(), tmp_path / "run"), tmp_path / "run")
+    store_job_inputs(
+        load_run_settings(job, RunOptions(), tmp_path / "run"), open_run_blobs(tmp_path / "run")
+    )
     server.inject_fault = lambda _: refusal
     assert load_run_settings(job, RunOptions(), tmp_path / "run").is_restored
 

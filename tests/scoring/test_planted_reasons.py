@@ -8,8 +8,7 @@ import pyarrow as pa
 import pytest
 
 from exactring import api
-from exactring.saved_state.checksums import write_checksums
-from tests.support.bundles import train_and_export
+from tests.support.bundles import convert_to_format_1, train_and_export
 
 pytestmark = pytest.mark.slow
 
@@ -107,7 +106,7 @@ def test_bundle_without_histograms_names_the_uncommon_causes(planted, tmp_path):
     bundle, names, noise_count = planted
     released = shutil.copytree(bundle, tmp_path / "released")
     (released / "preprocessing" / "distributions.json").unlink()
-    write_checksums(released)
+    convert_to_format_1(released)
     with api.load_model(released) as model:
         for name in set(names) - set(COMMON_CAUSES):
             reasons = list_first_reasons(model, names, noise_count, [name])

@@ -6,8 +6,8 @@ import pytest
 from exactring import api
 from exactring.errors import InputError
 from exactring.ingest.options import ColumnFilter
-from exactring.saved_state.checksums import write_checksums
 from tests.support.audit.rebuild import build_bundle, build_rows, edit_lineage, write_rows
+from tests.support.bundles import convert_to_format_1
 
 
 def build_homes(number, *homes):
@@ -22,7 +22,7 @@ def test_training_files_are_scored_and_other_files_refused(tmp_path, caplog, has
     bundle = build_bundle(tmp_path, sources, keys=["id"], excluded_filters=filters)
     if not has_histograms:
         (bundle / "preprocessing/distributions.json").unlink()
-        write_checksums(bundle)
+        convert_to_format_1(bundle)
     with api.load_model(bundle) as model:
         expected = model.predict(pa.concat_tables(tables), allow_unknown=["home"]).tolist()
         caplog.clear()
@@ -71,5 +71,6 @@ def test_excluded_partition_of_a_released_bundle_is_scored_alone(tmp_path):
     for index, name in enumerate(["Acme", "Birch", "Cedar"]):
         write_rows(tmp_path / "in" / f"servicer={name}" / "a.csv", build_rows(index))
     bundle = build_bundle(tmp_path, tmp_path / "in", keys=["id"], excluded_rows=[(80, 120)])
+    convert_to_format_1(bundle)
     edit_lineage(bundle, lambda item: [x.pop("cell_hashes") for x in item["dataset"]["sources"]])
     assert len(api.predict(bundle, tmp_path / "in" / "servicer=Cedar")) == 40

@@ -2,11 +2,15 @@
 
 import itertools
 
+from msgspec.structs import replace
+
 from exactring.cluster import protocol
 from exactring.cluster.control import events
 from exactring.cluster.control.commands import Commands
 from exactring.cluster.control.leader import Leader
+from exactring.cluster.run_blobs import collect_memory_blobs
 from exactring.errors import InputError
+from exactring.storage.commit_record import hash_content
 from tests.simulation.clock import Process
 
 LEASE_S = 1.0
@@ -32,6 +36,7 @@ class Coordinator(Process):
         if world.earlier_runs:
             self._run = world.clock.random.choice([world.run, *world.earlier_runs])
             self._may_be_outdated = world.clock.random.random() < 0.7
+        self.blobs = collect_memory_blobs(self._run)
         self.call_later(0, self._tick)
 
     def kill(self):
@@ -93,12 +98,18 @@ class Coordinator(Process):
                 case events.Send(connection_id, message) if connection_id in self.connections:
                     if isinstance(message, protocol.Commit):
                         self._world.proposals.append(message.record)
+                    if isinstance(message, protocol.StoreFilePart):
+                        message = replace(message, content=self.blobs[message.file_hash])
                     self._record_stop_generation(message)
                     self.connections[connection_id].send_to_worker(message)
                 case events.Close(connection_id) if connection_id in self.connections:
                     self.connections.pop(connection_id).close_from_coordinator()
-                case events.Record(history, files):
-                    self._world.check_revision_files(history, files)
+                case events.StoreBlob(content):
+                    self.blobs[hash_content(content)] = content
+                case events.LoadBlobs():
+                    self.call_later(self.clock.draw_delay_s(), self._load_blobs, leader, action)
+                case events.Record(history):
+                    self._world.check_revision_files(history, self.blobs)
                     self.call_later(self.clock.draw_delay_s(), self._record, leader, history)
                 case events.RecordEpoch(epoch) if self._reads and leader._discovery.head:
                     self.call_later(self.clock.draw_delay_s(), self._check_lease, leader, epoch)
@@ -112,6 +123,14 @@ class Coordinator(Process):
                     self._world.log(self.host, "resigned", reason)
                     self._end_term()
                     return
+
+    def _load_blobs(self, leader, action):
+        if (part := action.part) and hash_content(part.content) == part.file_hash:
+            self.blobs[part.file_hash] = part.content
+        if self.leader is leader:
+            hashes = frozenset(self.blobs).intersection(action.hashes)
+            documents = {item: self.blobs[item] for item in hashes & {*action.document_hashes}}
+            self.handle(events.BlobsLoaded(hashes, documents))
 
     def _record_stop_generation(self, message):
         """A stop before the start of this process has been resumed."""

@@ -18,9 +18,7 @@ from exactring.cluster.worker.generation import WorkerGeneration
 from exactring.cluster.worker.resources import Resources
 from exactring.cluster.worker.state.retained_state import RetainedTrainingState
 from exactring.errors import CorruptionError
-from exactring.storage.commit_record import hash_content
 from exactring.storage.ledger import entry
-from tests.simulation.disk import Disk
 from tests.simulation.scaling import count_events, kill_machines
 from tests.support.simulation.correlated_faults import create_world, run_until_step
 from tests.support.simulation.large_clusters import get_leader, restart_coordinator
@@ -185,22 +183,6 @@ def test_one_voter_that_ignores_proposals_does_not_end_the_term(world, monkeypat
     run_until_step(world, 200)
     assert count_events(world, "slow_voters_replaced") > 0
     assert count_events(world, "resigned") == 0
-
-
-def test_damaged_revision_file_ends_the_term_and_blames_no_disk(world, monkeypatch):
-    answer_request = Disk.answer_request
-
-    def check_file_hash(disk, request, *arguments):
-        is_file = isinstance(request, protocol.StoreFilePart)
-        if is_file and hash_content(request.content) != request.file_hash:
-            return [protocol.DiskFailed("the file does not match its hash", is_reply=True)]
-        return answer_request(disk, request, *arguments)
-
-    monkeypatch.setattr(Disk, "answer_request", check_file_hash)
-    get_leader(world).revision_files[hash_content(b"intact")] = b"damaged"
-    run_until_step(world, 60)
-    assert count_events(world, "resigned") == 1
-    assert count_events(world, "quarantined") == 0
 
 
 @pytest.mark.xfail(strict=True, reason="a save that the leader has lost looks like a slow one")

@@ -46,6 +46,12 @@ def edit_summary(bundle, **fields):
     write_checksums(bundle)
 
 
+def convert_to_format_1(bundle):
+    """Give the bundle the form that earlier releases wrote, which has no package hash."""
+    (bundle / "preprocessing/package.json").unlink()
+    edit_summary(bundle, format_version=1, package_hash=None)
+
+
 def forge_job(bundle, **fields):
     job = msgspec.structs.replace(Bundle(bundle).job, **fields)
     (bundle / "job.json").write_bytes(msgspec.json.encode(job))

@@ -39,7 +39,9 @@ def write_bundle_preprocessing(dataset, *sections):
     """Write the files of the job's bundle that `prepare --preprocessing` reads."""
     path, distinct, bundle = write_job_file(dataset, *sections), [], dataset.with_suffix(".bundle")
     job, paths = load_job(path, keep_distinct=distinct.append)
-    ignore = shutil.ignore_patterns("*.bin", "keys-*", "lineage.json", "exclusions.json")
+    ignore = shutil.ignore_patterns(
+        "*.bin", "keys-*", "lineage.json", "exclusions.json", "checksums.json"
+    )
     shutil.copytree(dataset, bundle / "preprocessing", ignore=ignore)
     exclusions = collect_value_exclusions(path, dataset, distinct)
     (bundle / "lineage.json").write_bytes(collect_lineage(job, paths, exclusions))

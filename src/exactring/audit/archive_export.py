@@ -8,7 +8,6 @@ from exactring.cluster.run_reader import RunReader
 from exactring.errors import InputError
 from exactring.object_store.transient_errors import is_transient_error
 from exactring.saved_state.chunk_reader import ChunkUnavailableError
-from exactring.saved_state.job_paths import read_job_paths
 from exactring.saved_state.sources import ClusterSource
 from exactring.storage.checkpoints.store import CheckpointStore
 from exactring.storage.commit_record import CheckpointId, History
@@ -37,7 +36,7 @@ def export_archives(
     def replace_archive(archive: CheckpointId, previous: CheckpointId | None) -> None:
         from exactring.audit.archive_recomputation import recompute_archive  # loads the kernels
 
-        paths, bitmaps = read_job_paths(reader, history.job), source.open_bitmaps(history.job)
+        paths, bitmaps = source.files.read_paths(), source.open_bitmaps(history.job)
         recompute_archive(history, archive, store, previous=previous, paths=paths, bitmaps=bitmaps)
 
     archives = [item for item in history.record.archives if item.step < history.record.step]

@@ -2,26 +2,25 @@
 
 import dataclasses
 import logging
-from contextlib import nullcontext, suppress
 from pathlib import Path
 
 import msgspec
 
 from exactring.audit.dataset_check import check_dataset
+from exactring.cluster.coordinator.job_inputs import restore_run_settings
 from exactring.cluster.run_reader import BackupReader
 from exactring.cluster.settings import Origin, RunOptions, RunSettings
-from exactring.datasets.manifest import Manifest, read_manifest
-from exactring.errors import ExactringError, InputError
-from exactring.job.hashes import hash_job, hash_job_settings
+from exactring.datasets.manifest import MANIFEST_NAME, Manifest
+from exactring.datasets.package import SIDECAR_NAMES, Package, read_dataset_package
+from exactring.datasets.record_set_files import get_bitmap_name
+from exactring.errors import ExactringError
 from exactring.job.spec import hash_json
 from exactring.object_store import StoreUnavailableError
 from exactring.saved_state.bundle import is_bundle
-from exactring.saved_state.job_paths import read_job_paths
+from exactring.saved_state.run_files import RunFiles
 from exactring.storage.backups.shards import is_backup
 from exactring.storage.commit_record import History
 from exactring.storage.directories.history import HistoryStore
-from exactring.storage.directories.preprocessing_files import find_intact_sidecars
-from exactring.storage.directories.resolved_job import restore_run_settings
 from exactring.system.background import start_daemon_call
 
 PROBE_TIMEOUT_S = 5.0
@@ -74,31 +73,36 @@ def _read_settings(
 ) -> tuple[RunSettings, Manifest | None]:
     reader = BackupReader(path)
     history = reader.read_history()
-    job, manifest = history.job, None
-    paths, bitmaps = read_job_paths(reader, job), {}
-    dataset = dataset or paths.dataset
-    for item in job.list_bitmap_hashes():
-        with suppress(InputError) if dataset else nullcontext():  # it has its own bitmaps
-            bitmaps[item] = reader.read_preprocessing_file(item)
-    if (dataset_hash := job.data.dataset_hash) is not None:
-        try:
-            content = reader.read_preprocessing_file(dataset_hash)
-            manifest = msgspec.json.decode(content, type=Manifest)
-        except InputError:
-            if dataset is None:
-                raise
-            manifest = read_manifest(dataset, dataset_hash)
+    job, files = history.job, RunFiles(reader, history.record, dataset)
+    paths, package, manifest = files.read_paths(), None, None
+    bitmaps = {h: files.read_file(get_bitmap_name(h), h) for h in job.list_bitmap_hashes()}
+    if job.data.dataset_hash is not None:
+        package = _read_package(files, history, files.dataset)
+        content = files.read_file(MANIFEST_NAME, job.data.dataset_hash)
+        manifest = msgspec.json.decode(content, type=Manifest)
     has_origin = history.record.step or job.model.warm_start_hash
     settings = RunSettings(
         job=job,
-        paths=msgspec.structs.replace(paths, dataset=dataset, bitmaps=bitmaps),
+        paths=msgspec.structs.replace(paths, bitmaps=bitmaps),
         options=options,
         expected_ledger=tuple(history.entries),
-        lineage=reader.read_lineage(hash_job(job)) or reader.read_lineage(hash_job_settings(job)),
-        sidecars=find_intact_sidecars(path, dataset_hash) if dataset_hash else {},
+        lineage=files.read_lineage(),
+        package=package,
+        resumed_backup=path,
         origin=_build_origin(reader, history, has_run) if has_origin else None,
     )
     return settings, manifest
+
+
+def _read_package(files: RunFiles, history: History, dataset: Path | None) -> Package:
+    """Raises MismatchError unless the backup or dataset has each sidecar."""
+    if history.record.package_hash is None and dataset:  # an earlier release stored no hash
+        _logger.warning("the backup has lost its notation, so the run takes that of %s", dataset)
+        return read_dataset_package(dataset, history.job.data.dataset_hash)
+    package = files.read_package()
+    for name in package.files.keys() & SIDECAR_NAMES:
+        files.read_file(name, package.files[name])
+    return package
 
 
 def _build_origin(reader: BackupReader, history: History, has_run: bool) -> Origin:

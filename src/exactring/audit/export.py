@@ -112,8 +112,9 @@ def _write_bundle(source: ClusterSource, reader: RunReader, directory: Path) -> 
     _write_model(history, store, directory)
     dataset_path = None
     if job.data.dataset_hash is not None:
-        source.copy_preprocessing(job, directory / PREPROCESSING_NAME)
-        source.copy_bitmaps(job, directory / PREPROCESSING_NAME)
+        source.files.copy_package(directory / PREPROCESSING_NAME)
+        source.files.copy_exclusion_lists(directory / PREPROCESSING_NAME)
+        source.files.copy_bitmaps(job, directory / PREPROCESSING_NAME)
         dataset_path = source.read_dataset_path(job.data.dataset_hash)
     if lineage := source.read_lineage(job):
         write_durably(directory / LINEAGE_NAME, lineage)
@@ -147,6 +148,7 @@ def _summarize_history(
         numerics_version=history.job.numerics_version,
         run_id=history.record.public_run_id,
         job_hash=hash_job(history.job),
+        package_hash=history.record.package_hash,
         step=head.step,
         total_steps=history.job.steps,
         weights_hash=head.weights_hash,

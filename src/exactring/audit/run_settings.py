@@ -12,15 +12,18 @@ from exactring.audit.dataset_check import check_dataset
 from exactring.audit.lineage import collect_lineage
 from exactring.audit.verify import check_bundle
 from exactring.audit.warm_start import read_warm_start, resolve_warm_start
+from exactring.cluster.coordinator.job_inputs import restore_run_settings
 from exactring.cluster.settings import Origin, ReplayedBundle, RunOptions, RunSettings
 from exactring.compat.readers.job_loading import collect_value_exclusions, load_job
 from exactring.datasets.bundle_files import SUMMARY_NAME, check_outside_bundles
 from exactring.datasets.lineage_revisions import encode_job_values
-from exactring.datasets.manifest import hash_manifest, read_manifest
+from exactring.datasets.manifest import MANIFEST_NAME, hash_manifest, read_manifest
+from exactring.datasets.package import Package, SidecarError, decode_package, read_dataset_package
 from exactring.datasets.remote_dataset import read_records_version
 from exactring.datasets.stored_exclusions import StoredExclusion, StoredExclusions
 from exactring.errors import InputError, MismatchError
 from exactring.ingest.training_counts import count_training_records
+from exactring.job.hashes import hash_job
 from exactring.job.job_file import parse_job_file
 from exactring.job.spec import Job, JobPaths, hash_json
 from exactring.object_store import AccessDeniedError, S3Path, StoreUnavailableError, parse_path
@@ -29,8 +32,8 @@ from exactring.object_store.operations import read_version
 from exactring.replay.replay_directory import REPLAY_MARKER_NAME, reserve_replay_directory
 from exactring.saved_state.bundle import CHECKPOINTS_NAME, PREPROCESSING_NAME, Bundle, is_bundle
 from exactring.saved_state.checksums import hash_file
-from exactring.storage.directories.preprocessing_files import SIDECAR_NAMES, add_checksums
-from exactring.storage.directories.resolved_job import restore_run_settings
+from exactring.storage.blob_store import open_run_blobs
+from exactring.storage.directories.history import HistoryStore
 from exactring.storage.directories.run_directory import COORDINATOR_DIRECTORY
 
 _logger = logging.getLogger(__name__)
@@ -106,12 +109,7 @@ def load_run_settings(
         options=options,
         expected_ledger=tuple(bundle.read_entries()),
         lineage=bundle.read_lineage(),
-        sidecars=add_checksums(
-            {
-                kind: bundle.read_optional_file(f"{PREPROCESSING_NAME}/{name}")
-                for kind, name in SIDECAR_NAMES.items()
-            }
-        ),
+        package=bundle.read_package() if job.data.dataset_hash else None,
         origin=_find_origin(bundle, from_step, keeps_archives=replay_from_step is None),
     )
     if replay_from_step is None:
@@ -154,8 +152,40 @@ def _load_job_file_settings(
         options=options,
         lineage=lineage,
         excluded_values=encode_job_values(exclusions, paths.dataset),
+        package=_choose_package(job, paths.dataset, run_directory),
         job_file_hash=job_file_hash,
     )
+
+
+def _choose_package(job: Job, dataset: Path | None, run_directory: Path) -> Package | None:
+    """Return that of the run in run_directory, or else that of dataset."""
+    if dataset is None or job.data.dataset_hash is None:
+        return None
+    stored, job_hashes = _find_stored_package(job, run_directory)
+    try:
+        package = read_dataset_package(dataset, job.data.dataset_hash)
+    except SidecarError as error:
+        # The values of an edit would have been read in a notation that is not the dataset's.
+        if stored is None or hash_job(job) not in job_hashes:
+            raise
+        _logger.warning("%s. The run continues with its own copy", error)
+        return stored
+    if stored not in (None, package):
+        _logger.warning("%s has another package hash than the run, which keeps its own", dataset)
+    return stored or package
+
+
+def _find_stored_package(job: Job, run_directory: Path) -> tuple[Package | None, tuple[str, ...]]:
+    """Return the package and the job hashes of job's run, if the directory has them."""
+    for directory in _list_coordinator_directories(run_directory):
+        with suppress(OSError):  # the leader also asks the machines
+            record = HistoryStore(directory).read_published_record()
+            if record and record.package_hash:
+                content = open_run_blobs(directory).read_blob(record.package_hash)
+                package = decode_package(content) if content else None
+                if package and package.files[MANIFEST_NAME] == job.data.dataset_hash:
+                    return package, record.job_hashes
+    return None, ()
 
 
 def _hash_local_manifest(dataset: Path | None) -> str:

@@ -1,6 +1,7 @@
 """Checking a bundle offline, without recomputing any step."""
 
 import itertools
+import logging
 from collections import deque
 from collections.abc import Collection, Iterator
 from pathlib import Path
@@ -19,7 +20,7 @@ from exactring.datasets.manifest import (
     read_data_summary,
     read_manifest,
 )
-from exactring.datasets.regular_files import MAX_DOCUMENT_BYTES
+from exactring.datasets.record_set_files import get_exclusion_list_name, list_exclusion_hashes
 from exactring.errors import InputError, MismatchError, OverflowRefusal
 from exactring.job.arrays import Int32Array
 from exactring.job.constraints import describe_constraints
@@ -44,17 +45,19 @@ from exactring.saved_state.weights import (
     read_checkpoint_masters,
 )
 from exactring.storage.checkpoints.model_file import MODEL_FILE_NAME
-from exactring.storage.directories.preprocessing_files import SIDECAR_NAMES
 from exactring.storage.ledger.entry import LedgerEntry, link_entry
 from exactring.system.background import ThreadExecutor
 
 ExpectedHashes = str | Collection[str] | None
 
 _BITMAP_BLOCK_BYTES = 1 << 20
+_MAX_EXCLUSION_LIST_BYTES = 8 << 30
 UNCOVERED_CONTENT_NOTE = (
     "Exclusion reasons and events are NOT verified, nor is the lineage: no ledger hash covers "
     "them. Only a trusted bundle hash or a signature by a known key does."
 )
+
+_logger = logging.getLogger(__name__)
 
 
 class Verification(msgspec.Struct, frozen=True, kw_only=True):
@@ -64,18 +67,23 @@ class Verification(msgspec.Struct, frozen=True, kw_only=True):
     chain_hash: str
     job_hash: str
     dataset_hash: str | None
+    package_hash: str | None
     model_sha256: str
     bundle_hash: str  # the SHA-256 of SHA256SUMS, which covers every byte of the bundle
     checkpoint_steps: list[int]
     file_count: int
     signer: str | None = None  # the fingerprint of the key that signed SHA256SUMS
     monotonic: dict[str, Direction] = {}
+    # The chain ends at step. If the job goes on, and neither a trusted job or bundle hash nor a
+    # trusted signature was given: the first step whose exclusions may have been altered or removed.
+    unconfirmed_from_step: int | None = None
 
 
 def verify_bundle(
     directory: Path, expected_hash: ExpectedHashes = None, trusted_signers: Collection[str] = ()
 ) -> Verification:
-    """Check all of a bundle. Each expected_hash is its weights, chain, job or bundle hash.
+    """Check all of a bundle. Each expected_hash is its weights, chain, job, package or
+    bundle hash.
 
     If there are trusted_signers, which are fingerprints, one of them must have signed the bundle.
     """
@@ -117,9 +125,17 @@ def check_bundle(
         _prove_selection(bundle, steps[-1])
     _check_bitmaps(bundle)
     check_excluded_rows(bundle, decode_lineage(bundle.read_lineage(), bundle.job).dataset)
+    package_hash = bundle.compute_package_hash()
     _check_other_files(bundle)
-    if not trusted_signers:
-        _check_pending_exclusions(bundle, expected_hashes)
+    is_job_trusted = trusted_signers or expected_hashes & {summary.job_hash, bundle.compute_hash()}
+    is_confirmed = is_job_trusted or summary.step == summary.total_steps
+    if not is_confirmed and summary.chain_hash in expected_hashes:
+        _check_pending_exclusions(bundle)
+        _logger.warning(
+            "the run is unfinished, so its exclusions from step %d on are NOT verified; "
+            "also pass the job hash or the bundle hash",
+            summary.step + 1,
+        )
     return Verification(
         step=summary.step,
         total_steps=summary.total_steps,
@@ -127,12 +143,14 @@ def check_bundle(
         chain_hash=summary.chain_hash,
         job_hash=summary.job_hash,
         dataset_hash=bundle.job.data.dataset_hash,
+        package_hash=package_hash,
         model_sha256=bundle.checksums.get(MODEL_FILE_NAME, ""),
         bundle_hash=bundle.compute_hash(),
         checkpoint_steps=steps,
         file_count=len(bundle.checksums) + (2 if signer else 1),
         signer=signer,
         monotonic=describe_constraints(bundle.job.model.monotonic or ()),
+        unconfirmed_from_step=None if is_confirmed else summary.step + 1,
     )
 
 
@@ -168,7 +186,7 @@ def normalize_hashes(hashes: ExpectedHashes) -> set[str]:
     return {value.strip().lower() for value in values}
 
 
-def _check_pending_exclusions(bundle: Bundle, expected_hashes: set[str]) -> None:
+def _check_pending_exclusions(bundle: Bundle) -> None:
     """Success with the chain hash confirms all excluded ranges, but later ones are not chained.
 
     Raises InputError and not MismatchError, because the bundle may be unaltered. An exclusion
@@ -180,8 +198,7 @@ def _check_pending_exclusions(bundle: Bundle, expected_hashes: set[str]) -> None
         for item in bundle.job.exclusions
         if summary.step < item.from_step <= bundle.job.steps
     ]
-    is_job_covered = expected_hashes & {summary.job_hash, bundle.compute_hash()}
-    if steps and summary.chain_hash in expected_hashes and not is_job_covered:
+    if steps:
         raise InputError(
             f"the chain hash of step {summary.step} cannot confirm the exclusion with from_step = "
             f"{min(steps)}; also pass the job hash that `status` or `export` printed as a second "
@@ -191,11 +208,14 @@ def _check_pending_exclusions(bundle: Bundle, expected_hashes: set[str]) -> None
 
 def _check_expected_hash(bundle: Bundle, expected_hash: str) -> None:
     actual, bundle_hash = bundle.summary, bundle.compute_hash()
-    if expected_hash not in (actual.weights_hash, actual.chain_hash, actual.job_hash, bundle_hash):
+    if expected_hash in (actual.weights_hash, actual.chain_hash, actual.job_hash, bundle_hash):
+        return
+    if expected_hash != (package_hash := bundle.compute_package_hash()):
         raise MismatchError(
             f"the expected hash {expected_hash!r} is neither the weights hash "
             f"{actual.weights_hash} nor the chain hash {actual.chain_hash} of step {actual.step}, "
-            f"nor the job hash {actual.job_hash}, nor the bundle hash {bundle_hash}"
+            f"nor the job hash {actual.job_hash}, nor the package hash {package_hash}, "
+            f"nor the bundle hash {bundle_hash}"
         )
 
 
@@ -268,8 +288,13 @@ def _check_other_files(bundle: Bundle) -> None:
     job = bundle.job
     limits = {EVENTS_NAME: MAX_EVENT_LOG_BYTES}
     if job.synthetic is None:
-        sidecars = {f"{PREPROCESSING_NAME}/{name}" for name in SIDECAR_NAMES.values()}
-        limits |= dict.fromkeys(sidecars & bundle.checksums.keys(), MAX_DOCUMENT_BYTES)
+        for list_hash in list_exclusion_hashes(bundle.read_lineage()):
+            name = f"{PREPROCESSING_NAME}/{get_exclusion_list_name(list_hash)}"
+            if bundle.checksums.get(name) != list_hash:
+                raise MismatchError(
+                    f"{bundle.directory / name} of the lineage is missing or altered"
+                )
+            limits[name] = _MAX_EXCLUSION_LIST_BYTES
         remaining_bytes = compute_max_vocabulary_bytes(sum(job.data.categorical_cardinalities))
         for index in range(len(job.data.categorical_names)):
             name = f"{PREPROCESSING_NAME}/{get_vocabulary_name(index)}"

@@ -68,7 +68,7 @@ def run_verify(
         Option(
             "--expect",
             metavar="HASH",
-            help="A trusted weights, chain, job or bundle hash; repeatable.",
+            help="A trusted weights, chain, job, package or bundle hash; repeatable.",
         ),
     ] = None,
     public_key_paths: PublicKeysOption = None,
@@ -87,13 +87,15 @@ def run_verify(
         if verification.monotonic:
             print("proved from the weights: each monotonic constraint holds for every input")
         print(f"The bundle is {describe_signer(verification.signer, signers)}.")
-        if not signers and hashes == {verification.job_hash}:
+        if not signers and hashes and hashes <= {verification.job_hash, verification.package_hash}:
             print(
-                "The weights and steps are NOT verified against a trusted hash: the job hash "
-                "covers neither. Also pass the chain hash to --expect."
+                "The weights and steps are NOT verified against a trusted hash: the job and "
+                "package hashes cover neither. Also pass the chain hash to --expect."
             )
         if not signers and verification.bundle_hash not in hashes:
             print(UNCOVERED_CONTENT_NOTE)
+            if verification.package_hash and verification.package_hash not in hashes:
+                print("How input files are read is NOT verified: also pass the package hash.")
             if verification.job_hash not in hashes:
                 _print_unchained_exclusions(bundle, verification.step)
 

@@ -6,12 +6,12 @@ It uses http.client because importing httpx would take half of the time that `st
 import heapq
 import http.client
 import logging
-import os
 import queue
 import threading
 import time
 from collections.abc import Sequence
 from contextlib import closing
+from functools import partial
 from http import HTTPStatus
 from pathlib import Path
 from typing import TypeVar
@@ -22,6 +22,7 @@ from exactring.cluster.network.addresses import parse_coordinator_urls, split_ur
 from exactring.cluster.network.credentials import load_client_context
 from exactring.cluster.status import FINAL_STATES, CheckpointHolders, Status
 from exactring.errors import ExactringError, InputError
+from exactring.storage.blob_store import Copy, request_parts
 from exactring.storage.commit_record import History
 from exactring.system.decoding import DECODE_ERRORS
 from exactring.transport.sockets import check_server_user
@@ -81,25 +82,11 @@ class CoordinatorClient:
                 _logger.warning(f"the events of one coordinator are left out: {error}")
         return merge_event_logs(logs)
 
-    def read_preprocessing_file(self, file_hash: str) -> bytes:
-        """Return the dataset's manifest or vocabulary whose SHA-256 is file_hash."""
-        return self._request_with_retries("GET", f"/v1/preprocessing/{file_hash}")
+    def list_blob_copies(self, blob_hash: str) -> list[Copy]:
+        return [request_parts(partial(self.read_blob_part, blob_hash))]
 
-    def read_bitmap_part(self, bitmap_hash: str, part_index: int) -> bytes:
-        return self._request_with_retries("GET", f"/v1/bitmap/{bitmap_hash}/{part_index}")
-
-    def read_sidecar(self, dataset_hash: str, kind: str) -> bytes:
-        """Return the dataset's file SIDECAR_NAMES[kind], or no bytes if it has none."""
-        return self._request_with_retries("GET", f"/v1/{kind}/{dataset_hash}")
-
-    def read_lineage(self, settings_hash: str) -> bytes:
-        """Return the lineage of the job with that hash_job_settings, or no bytes if it has none."""
-        return self._request_with_retries("GET", f"/v1/lineage/{settings_hash}")
-
-    def read_dataset_path(self, dataset_hash: str) -> str | None:
-        """Return where the coordinator last found the dataset."""
-        content = self._request_with_retries("GET", f"/v1/dataset-path/{dataset_hash}")
-        return os.fsdecode(content) or None
+    def read_blob_part(self, blob_hash: str, part_index: int) -> bytes:
+        return self._request_with_retries("GET", f"/v1/preprocessing/{blob_hash}/{part_index}")
 
     def read_checkpoint_holders(self, step: int | None = None) -> CheckpointHolders:
         path = "/v1/checkpoint" if step is None else f"/v1/checkpoint?step={step}"

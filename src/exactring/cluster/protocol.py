@@ -30,7 +30,6 @@ WAITING_HEADER = "Exactring-Waiting"  # the worker has found no leader for sever
 MAX_MESSAGE_BYTES = 128 << 20  # of one WebSocket frame
 ENTRIES_PER_PAGE = 2000
 PAGE_BYTES = 2 << 20  # a page has fewer entries if they would be larger
-FILE_PART_BYTES = 1 << 20  # a shorter part is the last of its file
 MAX_EPOCH = 1 << 30  # a generation number is its epoch times 2**32, and must fit 63 bits
 
 Positive = Annotated[int, Meta(ge=1, le=1 << 20)]
@@ -92,15 +91,15 @@ class StoreFilePart(Message, frozen=True):
     """Store a part of a file that the next Commit names. Answered by MachineState."""
 
     file_hash: Hash
-    offset: Natural
-    content: bytes
+    part_index: Natural
+    content: bytes = b""  # the Leader leaves it empty, and the server reads it from its store
 
 
 class ReadFilePart(Message, frozen=True):
     """Answered by FilePart."""
 
     file_hash: Hash
-    offset: Natural
+    part_index: Natural
 
 
 class FilePart(Message, frozen=True):
@@ -120,8 +119,8 @@ class MachineState(Message, frozen=True, kw_only=True):
     record: CommitRecord | None = None
     published: CommitRecord | None = None  # the newest record known to be published
     manifest_hashes: tuple[str, ...] = ()  # those of the record's manifests that are on the disk
-    file_hashes: tuple[str, ...] = ()  # of its intact revision files
-    partial_file_sizes: dict[str, Natural] = {}  # by hash, of those that it is receiving
+    file_hashes: tuple[str, ...] = ()  # of its intact blobs
+    partial_part_counts: dict[str, Natural] = {}  # by hash, of those that it is receiving
     listing: dict[int, bytes] | None = None  # chunk_listing rows by step; answers only a Probe
     runs: MachineRuns = MachineRuns()  # likewise
     manifests: tuple[bytes, ...] = ()  # answers only ReadManifests

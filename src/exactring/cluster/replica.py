@@ -58,8 +58,8 @@ class Replica(HistoryStore):
         return replace(
             _describe_state(state),
             manifest_hashes=manifest_hashes,
-            file_hashes=self.revision_files.list_intact_hashes(),
-            partial_file_sizes=self.revision_files.list_partial_sizes(),
+            file_hashes=self.blobs.list_intact_hashes(),
+            partial_part_counts=self.blobs.count_partial_parts(),
             is_history_readable=self._is_readable(state),
             is_restored=self._state_file.is_restored(state),
             listing=listing,
@@ -97,7 +97,8 @@ class Replica(HistoryStore):
     def store_file_part(self, request: StoreFilePart) -> None:
         with wait_for_lock(self._lock_path):
             self._state_file.read_state()  # a wiped directory must not be created again
-            self.revision_files.store_part(request)
+            if not self.blobs.store_part(request.file_hash, request.part_index, request.content):
+                raise OSError(f"the file {request.file_hash} has another hash after it was written")
 
     def store_commit(self, commit: Commit, entries: Sequence[LedgerEntry]) -> CommitDefect | None:
         """Store the record, unless it has a defect, is stale or entries do not fit."""
@@ -144,7 +145,6 @@ class Replica(HistoryStore):
                 if not accepts_commit(_describe_state(state), commit, entries):
                     return False
                 state = self._extend(state, record, delta.job, entries, delta.manifests)
-            self.revision_files.store_files(delta.files)
             state = self._state_file.write_records(previous, replace(state, published=record))
             self._delete_unused_files(state)
             self._delete_superseded_manifests(record, record)

@@ -1,9 +1,9 @@
 """Reading the published state of a run from its coordinators or from its directory."""
 
-import sys
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
+from functools import cached_property
 from pathlib import Path
 from typing import NamedTuple
 
@@ -20,20 +20,15 @@ from exactring.cluster.consensus.quorum import (
     count_required_readers,
 )
 from exactring.cluster.status import Status
-from exactring.errors import InputError, MismatchError
+from exactring.compat.run_packages import RecordConverter
+from exactring.errors import InputError
 from exactring.object_store import parse_path
 from exactring.storage.backups.shards import is_backup
 from exactring.storage.backups.store import BackupStore
-from exactring.storage.commit_record import EMPTY_HASH, CommitRecord, History, hash_content
+from exactring.storage.blob_store import Copy, open_run_blobs, read_verified
+from exactring.storage.commit_record import CommitRecord, History
 from exactring.storage.directories.blobs import is_media_error
 from exactring.storage.directories.history import HistoryStore
-from exactring.storage.directories.preprocessing_files import (
-    check_sidecars,
-    find_dataset_path,
-    find_lineage,
-    find_preprocessing_file,
-    find_sidecar,
-)
 from exactring.storage.directories.run_directory import (
     CLUSTER_FILE,
     COORDINATOR_DIRECTORY,
@@ -43,6 +38,7 @@ from exactring.storage.directories.run_directory import (
     read_event_log,
 )
 from exactring.storage.ledger.entry import encode_entries
+from exactring.storage.referenced_blobs import list_directory_copies, list_referenced_blobs
 from exactring.system.locks import is_directory_locked
 
 UNKNOWN_HEAD_REASON = "no coordinator is running here, and the run may be ahead of this directory"
@@ -146,6 +142,7 @@ class DirectoryReader:
             exit_code=record.failure.exit_code if record.failure else 0,
             run_id=record.public_run_id,
             job_hash=record.job_hashes[-1],
+            package_hash=record.package_hash,
             numerics_version=history.job.numerics_version,
             saved_step=record.step,
             total_steps=history.job.steps,
@@ -173,34 +170,9 @@ class DirectoryReader:
     def read_events(self) -> bytes:
         return read_event_log(self._coordinator_directory)
 
-    def read_preprocessing_file(self, file_hash: str) -> bytes:
-        if (content := self._find_hashed_file(file_hash)) is not None:
-            return content
-        raise InputError(
-            f"{self.directory} lacks the preprocessing file {file_hash}; "
-            "running the job again copies it from the dataset"
-        )
-
-    def read_sidecar(self, dataset_hash: str, kind: str) -> bytes:
-        return find_sidecar(self._coordinator_directory, dataset_hash, kind)
-
-    def read_lineage(self, settings_hash: str) -> bytes:
-        """Return the lineage of the job with that hash_job or hash_job_settings, or no bytes."""
-        stored = self._read_stored_history(is_head_only=True)
-        unhashed = find_lineage(self._coordinator_directory, settings_hash)
-        lineage_hash = stored.history.record.lineage_hash if stored else None
-        if lineage_hash is None or lineage_hash == hash_content(unhashed):
-            return unhashed
-        lineage = b"" if lineage_hash == EMPTY_HASH else self._find_hashed_file(lineage_hash)
-        if lineage is None:
-            raise MismatchError(
-                f"the lineage in {self.directory}, file {lineage_hash}, is missing or damaged"
-            )
-        return lineage
-
-    def read_dataset_path(self, dataset_hash: str) -> str | None:
-        content = find_dataset_path(self._coordinator_directory, dataset_hash)
-        return content.decode(sys.getfilesystemencoding(), "replace") or None  # no hash covers it
+    def list_blob_copies(self, blob_hash: str) -> list[Copy]:
+        converted = self._converter.blobs.get(blob_hash)
+        return [[converted]] if converted else self._list_stored_copies(blob_hash)
 
     def stop_job(self, timeout_s: float) -> Status:
         """Save and stop the job if it is running, and return its final status."""
@@ -224,12 +196,20 @@ class DirectoryReader:
             "pass the coordinators' URLs"
         )
 
-    def _find_hashed_file(self, file_hash: str) -> bytes | None:
-        content = find_preprocessing_file(self._coordinator_directory, file_hash)
-        if content is not None or is_backup(self.directory):
-            return content
-        stores = (HistoryStore(path).revision_files for path in self.list_store_directories())
-        return next(filter(None, (store.find_file(file_hash) for store in stores)), None)
+    def _list_stored_copies(self, blob_hash: str) -> list[Copy]:
+        return list_directory_copies(self.directory, blob_hash)
+
+    def _read_blob(self, blob_hash: str) -> bytes | None:
+        return read_verified(blob_hash, self.list_blob_copies(blob_hash))
+
+    @cached_property
+    def _converter(self) -> RecordConverter:
+        return RecordConverter(
+            open_run_blobs(self._coordinator_directory).directory, self._read_blob
+        )
+
+    def _convert_history(self, history: History) -> History:
+        return replace(history, record=self._converter.convert_record(history.record, history.job))
 
     def _expects_coordinator(self) -> bool:
         """Return whether `train` or `coordinator` has locked the directory, and not a worker."""
@@ -267,7 +247,7 @@ class DirectoryReader:
             stored = self._read_files(is_head_only, self._is_coordinator_running())
         if stored and not is_head_only:
             self._add_missing_manifests(stored.history)
-        return stored
+        return stored and stored._replace(history=self._convert_history(stored.history))
 
     def _add_missing_manifests(self, history: History) -> None:
         stores = [HistoryStore(path).checkpoints for path in self.list_store_directories()]
@@ -348,13 +328,13 @@ class BackupReader(DirectoryReader):
         if steps := [item.step for item in archives if not checkpoints.has_intact_chunks(item)]:
             problem = f"the archives of steps {steps} are missing or damaged"
             return replace(status, reason=reason, backup_error=problem)
-        if name := self.store.find_missing_preprocessing(record, job):
-            problem = f"the preprocessing file {name} is missing or damaged"
+        if job.data.dataset_hash and record.package_hash is None:
+            problem = "the manifest or the notation is missing or damaged"
             return replace(status, reason=reason, backup_error=problem)
-        try:
-            check_sidecars(self.directory, job)
-        except MismatchError as error:
-            return replace(status, reason=reason, backup_error=str(error))
+        for blob_hash in list_referenced_blobs(record, job, self._read_blob):
+            if not (blob_hash in self._converter.blobs or self.store.blobs.has_blob(blob_hash)):
+                problem = f"the preprocessing file {blob_hash} is missing or damaged"
+                return replace(status, reason=reason, backup_error=problem)
         return replace(status, reason=reason, backup_step=status.saved_step)
 
     def read_events(self) -> bytes:
@@ -363,8 +343,11 @@ class BackupReader(DirectoryReader):
     def stop_job(self, timeout_s: float) -> Status:
         raise InputError(f"{self.directory} is a backup, not a run directory")
 
+    def _list_stored_copies(self, blob_hash: str) -> list[Copy]:
+        return [self.store.blobs.open_copy(blob_hash)]
+
     def _read_stored_history(self, is_head_only: bool = False) -> _StoredHistory:
-        history = self._history = self.store.read_history()
+        history = self._history = self._convert_history(self.store.read_history())
         return _StoredHistory(history, is_head=True)
 
 

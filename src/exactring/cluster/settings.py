@@ -1,12 +1,15 @@
 """Execution settings. None of them can reach the weights or a published hash."""
 
 from dataclasses import dataclass, field
+from functools import cached_property
 from pathlib import Path
 from typing import Literal
 
+from exactring.datasets.package import Package
 from exactring.job.hashes import hash_job_settings
 from exactring.job.spec import Job, JobPaths, hash_json
 from exactring.step.collective.plan import Collective
+from exactring.storage.blob_store import BlobStore, open_run_blobs
 from exactring.storage.commit_record import CheckpointId
 from exactring.storage.ledger.entry import LedgerEntry
 
@@ -95,7 +98,8 @@ class RunSettings:
     intervals: IntervalSettings | None = None  # None: one ring computes all steps in order
     lineage: bytes = b""  # opaque: the coordinator stores it for `export`
     excluded_values: bytes = b""  # those of lineage that come from the job file
-    sidecars: dict[str, bytes] = field(default_factory=dict)  # of a backup or bundle, by kind
+    package: Package | None = None  # for a new run; a stored run keeps its own
+    resumed_backup: Path | None = None  # it has the blobs of lineage and package
     job_file_hash: str | None = None  # of a backup's path, or of a job file with a dataset in S3
     is_restored: bool = False  # from the run directory, because the object store is down
     # If it is restored instead of read from a backup: the step that the machines' run must have.
@@ -149,8 +153,10 @@ class CoordinatorSettings:
     credentials: Path | None = None
     exit_when_done: bool = False
     started_at_unix_s: float | None = None  # of the process, before it loaded the job
-    # By name, the preprocessing files without a checksum, as they were at the process's start.
-    unhashed_files: dict[str, bytes] = field(default_factory=dict)
+
+    @cached_property
+    def blob_store(self) -> BlobStore:
+        return open_run_blobs(self.run_directory.absolute())
 
 
 @dataclass(frozen=True, kw_only=True)

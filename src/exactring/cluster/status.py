@@ -16,6 +16,7 @@ class Status(Struct, frozen=True, kw_only=True):
     exit_code: int = 0  # of the failure, when state is "failed"
     run_id: str | None = None
     job_hash: str | None = None
+    package_hash: str | None = None  # of all that scoring reads apart from the weights
     numerics_version: int | None = None
     saved_step: int | None = None
     recomputed_step: int | None = None  # how far the job is, while it recomputes lost chunks

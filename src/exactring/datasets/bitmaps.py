@@ -6,16 +6,13 @@ from pathlib import Path
 
 import numpy as np
 
+from exactring.datasets.record_set_files import get_bitmap_name as get_bitmap_name
 from exactring.errors import InputError
 from exactring.job.arrays import Bytes
 from exactring.job.spec import Job, JobPaths
 from exactring.object_store import S3Path
 
 Bitmaps = Mapping[str, Bytes]  # by SHA-256
-
-
-def get_bitmap_name(bitmap_hash: str) -> str:
-    return f"excluded-{bitmap_hash}.bin"
 
 
 def open_bitmap(path: Path, bitmap_hash: str, record_count: int) -> Bytes:

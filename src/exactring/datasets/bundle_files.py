@@ -29,8 +29,8 @@ PREPROCESSING_NAME = "preprocessing"
 _LINE = re.compile(rb"^([0-9a-f]{64})  ([\w./-]+)\n", re.MULTILINE)
 _FILE_NAME = re.compile(
     r"(bundle|job|lineage)\.json|(ledger|events)\.jsonl|model\.safetensors|signer\.pem"
-    r"|preprocessing/((manifest|notation|distributions)\.json|vocabulary-\d{1,9}\.txt"
-    r"|excluded-[0-9a-f]{64}\.bin)"
+    r"|preprocessing/((manifest|package|notation|schema|distributions)\.json|vocabulary-\d{1,9}\.txt"
+    r"|(excluded|exclusions)-[0-9a-f]{64}\.bin)"
     r"|checkpoints/step-\d{9}/(all\.chunks|[0-9a-f]{64}\.manifest)"
 )
 _BLOCK_BYTES = 1 << 20

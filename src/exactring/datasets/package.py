@@ -6,11 +6,13 @@ equal for every spelling of the same rows. A dataset records it in DATASET_CHECK
 
 import hashlib
 from collections.abc import Mapping
+from contextlib import suppress
 from pathlib import Path
 from typing import Annotated, Any
 
 import msgspec
 
+from exactring.datasets.bundle_files import PREPROCESSING_NAME, BundleFiles
 from exactring.datasets.manifest import (
     MANIFEST_NAME,
     Manifest,
@@ -26,7 +28,7 @@ from exactring.datasets.stored_lineage import (
     list_time_partitions,
     read_dataset_lineage,
 )
-from exactring.errors import InputError
+from exactring.errors import InputError, MismatchError
 from exactring.job.spec import Spec
 from exactring.system.decoding import DECODE_ERRORS
 from exactring.system.files import write_durably
@@ -37,7 +39,7 @@ DATASET_CHECKSUMS_NAME = "checksums.json"
 SIDECAR_NAMES = "notation.json", "schema.json", "distributions.json"
 # The fields of Dialect with which the same bytes can become other values.
 COMPARED_DIALECT_FIELDS = "decimal_mark", "column_decimal_marks", "column_names", "encoding"
-_CHECKED_NAMES = MANIFEST_NAME, *SIDECAR_NAMES, LINEAGE_NAME, "exclusions.json"
+_CHECKED_NAMES = MANIFEST_NAME, LINEAGE_NAME, "exclusions.json", *SIDECAR_NAMES
 _LAST_UNCHECKED_FORMAT_VERSION = 3  # earlier releases wrote no DATASET_CHECKSUMS_NAME
 
 _Hash = Annotated[str, msgspec.Meta(pattern=r"\A[0-9a-f]{64}\Z")]
@@ -56,6 +58,18 @@ class TrainingFiles(Spec, frozen=True, kw_only=True):
 class Package(Spec, frozen=True, kw_only=True):
     files: dict[_FileName, _Hash]
     training_files: TrainingFiles
+
+    @property
+    def sidecar_hashes(self) -> tuple[str, ...]:
+        return tuple(self.files[name] for name in SIDECAR_NAMES if name in self.files)
+
+
+class SidecarError(InputError):
+    """A dataset is intact apart from files of SIDECAR_NAMES."""
+
+
+class _RunLineage(msgspec.Struct):
+    dataset: DatasetLineage | None = None
 
 
 class _DatasetChecksums(Spec, frozen=True, kw_only=True):
@@ -115,6 +129,38 @@ def read_dataset_package(directory: Path, dataset_hash: str | None = None) -> Pa
     return package
 
 
+def read_bundle_package(bundle: BundleFiles) -> Package:
+    """Raises MismatchError unless the bundle has the package's sidecars, and lists its files."""
+    prefix = f"{PREPROCESSING_NAME}/"
+    listed = {name.removeprefix(prefix): value for name, value in bundle.checksums.items()}
+    for name in SIDECAR_NAMES:  # the dataset hash covers the other files
+        bundle.read_optional_file(prefix + name)
+    try:
+        manifest = msgspec.json.decode(bundle.read_file(prefix + MANIFEST_NAME), type=Manifest)
+        if PACKAGE_NAME not in listed:  # bundle format 1
+            lineage = b""
+            with suppress(MismatchError):  # the package then shows that no file is known
+                lineage = bundle.read_optional_file(LINEAGE_NAME)
+            return build_package(manifest, listed, decode_source_lineage(lineage))
+        package = decode_package(bundle.read_file(prefix + PACKAGE_NAME))
+    except DECODE_ERRORS as error:
+        raise MismatchError(f"the package of {bundle.directory} is malformed: {error}") from error
+    actual = build_package(manifest, listed, None).files
+    if names := sorted({name for name, _ in actual.items() ^ package.files.items()}):
+        raise MismatchError(
+            f"{bundle.directory / prefix / names[0]} is missing or differs from {PACKAGE_NAME}"
+        )
+    return package
+
+
+def decode_source_lineage(lineage: bytes) -> DatasetLineage | None:
+    """Return the dataset's part of the lineage of a run or bundle; None if that is malformed."""
+    try:
+        return msgspec.json.decode(lineage, type=_RunLineage).dataset
+    except DECODE_ERRORS:
+        return None
+
+
 def _describe_training_files(lineage: DatasetLineage) -> TrainingFiles:
     files = [(item.sha256, item.cell_hashes) for item in lineage.sources if item.sha256]
     hashes = {file_hash for file_hash, _ in files}
@@ -154,6 +200,6 @@ def _read_checksums(directory: Path, manifest: Manifest) -> _DatasetChecksums | 
 
 
 def _build_refusal(path: Path, problem: str) -> InputError:
-    return InputError(
+    return (SidecarError if path.name in SIDECAR_NAMES else InputError)(
         f"dataset file {path} {problem}; restore it from a copy, or run `prepare` again"
     )

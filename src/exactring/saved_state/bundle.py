@@ -13,6 +13,8 @@ from exactring.datasets.bundle_files import PREPROCESSING_NAME as PREPROCESSING_
 from exactring.datasets.bundle_files import SUMMARY_NAME as SUMMARY_NAME
 from exactring.datasets.bundle_files import BundleFiles
 from exactring.datasets.bundle_files import is_bundle as is_bundle
+from exactring.datasets.manifest import MANIFEST_NAME
+from exactring.datasets.package import PACKAGE_NAME, Package, hash_package, read_bundle_package
 from exactring.datasets.stored_lineage import LINEAGE_NAME
 from exactring.errors import InputError, MismatchError
 from exactring.job.constraints import index_constraints
@@ -29,7 +31,7 @@ from exactring.storage.ledger.entry import (
 )
 from exactring.system.decoding import DECODE_ERRORS
 
-BUNDLE_FORMAT_VERSION = 1
+BUNDLE_FORMAT_VERSION = 2  # format 1 has no package_hash, so that is computed from its files
 JOB_NAME = "job.json"
 LEDGER_NAME = "ledger.jsonl"
 EVENTS_NAME = "events.jsonl"
@@ -46,6 +48,7 @@ class BundleSummary(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fi
     numerics_version: int
     run_id: str
     job_hash: Hash
+    package_hash: Hash | None = None  # None for synthetic data
     step: Natural  # of the last ledger entry and of the model file
     total_steps: Natural
     weights_hash: Hash
@@ -93,10 +96,10 @@ class Bundle(BundleFiles):
         self.checkpoints = CheckpointStore(directory / CHECKPOINTS_NAME, is_read_only=True)
         content = self.read_file(SUMMARY_NAME)
         versions = self._decode_document(SUMMARY_NAME, content, _Versions)
-        if versions.format_version != BUNDLE_FORMAT_VERSION:
+        if not 1 <= versions.format_version <= BUNDLE_FORMAT_VERSION:
             raise InputError(
                 f"{directory} has format_version {versions.format_version}; this release reads "
-                f"{BUNDLE_FORMAT_VERSION}"
+                f"1 to {BUNDLE_FORMAT_VERSION}"
             )
         check_numerics_version(versions.numerics_version, directory)
         self.summary = self._decode_document(SUMMARY_NAME, content, BundleSummary)
@@ -111,6 +114,7 @@ class Bundle(BundleFiles):
             exit_code=failure.exit_code if failure else 0,
             run_id=summary.run_id,
             job_hash=summary.job_hash,
+            package_hash=summary.package_hash or self.compute_package_hash(),
             numerics_version=summary.numerics_version,
             saved_step=summary.step,
             total_steps=summary.total_steps,
@@ -138,6 +142,25 @@ class Bundle(BundleFiles):
         if (hash_job(job), job.steps, job.numerics_version) != expected:
             raise MismatchError(f"the job differs: {JOB_NAME} is not the job of {SUMMARY_NAME}")
         return job
+
+    def read_package(self) -> Package:
+        """Return the package of a job with a dataset, and check its sidecars."""
+        package, expected_hash = read_bundle_package(self), self.summary.package_hash
+        is_recorded = expected_hash or self.summary.format_version > 1
+        if is_recorded:
+            self.read_size(f"{PREPROCESSING_NAME}/{PACKAGE_NAME}")
+        if is_recorded and hash_package(package) != expected_hash:
+            raise MismatchError(
+                f"{self.directory / PREPROCESSING_NAME} has the package hash "
+                f"{hash_package(package)}, but {SUMMARY_NAME} has {expected_hash}"
+            )
+        return package
+
+    def compute_package_hash(self) -> str | None:
+        has_package = f"{PREPROCESSING_NAME}/{MANIFEST_NAME}" in self.checksums
+        return (
+            hash_package(self.read_package()) if has_package or self.summary.package_hash else None
+        )
 
     def read_entries(self) -> Iterator[LedgerEntry]:
         """Yield the ledger, checking the chain, its tie to the job and, at the end, its head."""

@@ -1,6 +1,5 @@
 """One interface to the saved state of a RUN argument: a bundle, a run directory or URLs."""
 
-import hashlib
 import tempfile
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
@@ -11,11 +10,10 @@ from msgspec.structs import replace
 
 from exactring.cluster.run_reader import DirectoryReader, find_client, is_url, open_run
 from exactring.cluster.status import Status
-from exactring.datasets.bitmaps import Bitmaps, get_bitmap_name, open_bitmaps
-from exactring.datasets.manifest import MANIFEST_NAME, list_preprocessing_files, read_manifest
+from exactring.datasets.bitmaps import Bitmaps, open_bitmaps
+from exactring.datasets.package import Package
 from exactring.errors import ExactringError, InputError, MismatchError
 from exactring.job.arrays import Int32Array
-from exactring.job.hashes import hash_job, hash_job_settings
 from exactring.job.layout import Layout
 from exactring.job.spec import Job, JobPaths
 from exactring.object_store import parse_path
@@ -28,6 +26,7 @@ from exactring.saved_state.bundle import (
     is_bundle,
 )
 from exactring.saved_state.chunk_reader import ChunkReader, ChunkUnavailableError
+from exactring.saved_state.run_files import RunFiles
 from exactring.saved_state.save_pin import pin_save
 from exactring.saved_state.weights import (
     check_masters,
@@ -39,9 +38,7 @@ from exactring.storage.checkpoints.chunk_file import ChunkState
 from exactring.storage.checkpoints.manifest import split_hashes
 from exactring.storage.checkpoints.store import CheckpointStore
 from exactring.storage.commit_record import CheckpointId, History
-from exactring.storage.directories.preprocessing_files import SIDECAR_NAMES
 from exactring.storage.ledger.entry import LedgerEntry
-from exactring.system.files import create_directory, write_durably
 
 HEAD_ATTEMPT_COUNT = 4
 
@@ -94,15 +91,14 @@ class BundleSource:
     def read_dataset_path(self, dataset_hash: str) -> str | None:
         return self.bundle.summary.dataset_path
 
+    def read_package(self) -> Package:
+        return self.bundle.read_package()
+
     @contextmanager
     def open_preprocessing(self, job: Job) -> Iterator[Path]:
-        self._check_sidecars()
+        self.read_package()
         yield self.bundle.directory / PREPROCESSING_NAME
-        self._check_sidecars()  # the directory may have been replaced while the caller read it
-
-    def _check_sidecars(self) -> None:
-        for name in SIDECAR_NAMES.values():  # the dataset hash covers the other files
-            self.bundle.read_optional_file(f"{PREPROCESSING_NAME}/{name}")
+        self.read_package()  # the directory may have been replaced while the caller read it
 
 
 class ClusterSource:
@@ -110,6 +106,14 @@ class ClusterSource:
 
     def __init__(self, run: str | Path, credentials: Path | None = None, step: Step = None) -> None:
         self._reader, self._step = open_run(run, credentials), step
+        self._files: RunFiles | None = None
+
+    @property
+    def files(self) -> RunFiles:
+        """The blobs of the history that was read last."""
+        if self._files is None:
+            self._files = RunFiles(self._reader, self._reader.read_history(0).record)
+        return self._files
 
     def read_status(self) -> Status:
         return self._reader.read_status()
@@ -118,8 +122,10 @@ class ClusterSource:
         return self._reader.read_events()
 
     def read_lineage(self, job: Job) -> bytes:
-        lineage = self._reader.read_lineage(hash_job(job))
-        return lineage or self._reader.read_lineage(hash_job_settings(job))
+        return self.files.read_lineage()
+
+    def read_package(self) -> Package:
+        return self.files.read_package()
 
     def read_snapshot(self, consume: Callable[[Snapshot], Result]) -> Result:
         """Call consume, again with a later step if the save disappears while it reads."""
@@ -141,13 +147,13 @@ class ClusterSource:
                 if self._step != "best":
                     raise
                 return consume(self._read_selected_history("best"))  # a better one replaced it
-        history = self._reader.read_history()
+        history = self._read_history()
         min_step = history.record.step
         for _ in range(HEAD_ATTEMPT_COUNT):
             try:
                 return consume(history)
             except ChunkUnavailableError:
-                failed_step, history = history.record.step, self._reader.read_history()
+                failed_step, history = history.record.step, self._read_history()
                 if history.record.step == failed_step:
                     return consume(history)
         if (archives := history.record.archives) and archives[-1].step >= min_step:
@@ -158,7 +164,12 @@ class ClusterSource:
                 "pass the URL of its coordinator, which keeps one for the reader"
             )
         with pin_save(client, min_step) as step:
-            return consume(_truncate_history(self._reader.read_history(), step))
+            return consume(_truncate_history(self._read_history(), step))
+
+    def _read_history(self, until_step: int | None = None) -> History:
+        history = self._reader.read_history(until_step)
+        self._files = RunFiles(self._reader, history.record)
+        return history
 
     def _read_selected_history(self, step: int | Literal["best"]) -> History:
         """Return the history up to step, which may be retained only as the best checkpoint."""
@@ -166,7 +177,7 @@ class ClusterSource:
         best = BestCheckpoint(reader.directory) if isinstance(reader, DirectoryReader) else None
         record = best.read_record(is_required=step == "best") if best else None
         # After the record, so that it has the record's step.
-        history = reader.read_history(None if step == "best" else step)
+        history = self._read_history(None if step == "best" else step)
         if best is None or record is None or step not in ("best", record.checkpoint.step):
             if step == "best":
                 raise InputError("--step best needs the run directory of a `train --validate`")
@@ -204,40 +215,20 @@ class ClusterSource:
         return ChunkReader(self._reader, checkpoint.step, manifest).read_states()
 
     def read_dataset_path(self, dataset_hash: str) -> str | None:
-        return self._reader.read_dataset_path(dataset_hash)
+        dataset = self.files.dataset
+        return str(dataset) if dataset else None
 
     def open_bitmaps(self, job: Job) -> Bitmaps:
         """The mappings outlive their temporary files."""
         with tempfile.TemporaryDirectory(prefix="exactring-") as name:
-            self.copy_bitmaps(job, Path(name))
+            self.files.copy_bitmaps(job, Path(name))
             return open_bitmaps(job, JobPaths(bitmap_directory=Path(name)))
-
-    def copy_bitmaps(self, job: Job, directory: Path) -> None:
-        for bitmap_hash in job.list_bitmap_hashes():
-            self._copy_file(get_bitmap_name(bitmap_hash), bitmap_hash, directory)
-
-    def copy_preprocessing(self, job: Job, directory: Path) -> None:
-        assert job.data.dataset_hash is not None
-        create_directory(directory)
-        self._copy_file(MANIFEST_NAME, job.data.dataset_hash, directory)
-        for name, expected_hash in list_preprocessing_files(read_manifest(directory)).items():
-            if name != MANIFEST_NAME:
-                self._copy_file(name, expected_hash, directory)
-        for kind, name in SIDECAR_NAMES.items():
-            if content := self._reader.read_sidecar(job.data.dataset_hash, kind):
-                write_durably(directory / name, content)
 
     @contextmanager
     def open_preprocessing(self, job: Job) -> Iterator[Path]:
         with tempfile.TemporaryDirectory(prefix="exactring-") as name:
-            self.copy_preprocessing(job, Path(name))
+            self.files.copy_package(Path(name))
             yield Path(name)
-
-    def _copy_file(self, name: str, expected_hash: str, directory: Path) -> None:
-        content = self._reader.read_preprocessing_file(expected_hash)
-        if hashlib.sha256(content).hexdigest() != expected_hash:
-            raise MismatchError(f"the run's copy of dataset file {name} was altered")
-        write_durably(directory / name, content)
 
 
 Source = BundleSource | ClusterSource

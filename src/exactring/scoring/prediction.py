@@ -3,21 +3,18 @@
 import logging
 from collections import deque
 from collections.abc import Iterator, Sequence
-from contextlib import suppress
 from typing import Any, Self
 
-import msgspec
 import numpy as np
 import pyarrow as pa
 from msgspec.structs import replace
 
 from exactring.compat.dispatch import open_input_encoder
-from exactring.datasets.stored_exclusions import BundleLineage, StoredExclusions
+from exactring.datasets.package import hash_package
 from exactring.engines.parallel import OrderedPool
-from exactring.errors import ExactringError, InputError
+from exactring.errors import InputError
 from exactring.ingest.distributions.drift import DriftError
 from exactring.ingest.encode.new_rows import EncodedRows
-from exactring.ingest.lineage import hash_sources
 from exactring.ingest.options import Dialect, convert_to_builtin, normalize_name
 from exactring.ingest.sources.chunk import Column
 from exactring.ingest.sources.listing import Inputs, list_sources
@@ -30,12 +27,7 @@ from exactring.scoring.evaluation import Evaluator
 from exactring.scoring.metrics import Evaluation, Float64Array
 from exactring.scoring.saved_model import SavedModel, Scorer, load_model
 from exactring.scoring.segments import SegmentColumns
-from exactring.scoring.training_partitions import (
-    is_excluded_partition,
-    is_excluded_source,
-    is_recorded_period,
-)
-from exactring.system.decoding import DECODE_ERRORS
+from exactring.scoring.training_files import are_training_files, is_known_partition
 
 PROBABILITY_COLUMN = "probability"
 
@@ -63,12 +55,8 @@ class Model:
         self._table_pool = OrderedPool()
         with source.open_preprocessing(self._saved.job) as directory:
             self._encoder = open_input_encoder(directory, dataset_hash, self._table_pool)
-        self._lineage, self._exclusions = None, StoredExclusions()
-        with suppress(ExactringError, OSError, *DECODE_ERRORS):  # scores do not depend on it
-            content = source.read_lineage(self._saved.job) or b"{}"
-            lineage = msgspec.json.decode(content, type=BundleLineage)
-            self._lineage = lineage.dataset
-            self._exclusions = lineage.exclusions or StoredExclusions()
+        package = source.read_package()
+        self.package_hash, self._training_files = hash_package(package), package.training_files
         self.preprocessing = self._encoder.profile.preprocessing
         self.training_histograms = self._encoder.profile.histograms
         self.split_histograms = self._encoder.profile.split_histograms
@@ -220,7 +208,7 @@ class Model:
                 yield rows, self._scorer.score_batch(rows.batch)
         except DriftError as error:  # raised after the last row
             dialect = options.get("dialect") or Dialect()
-            if not self._are_training_files(inputs, dialect) or any(
+            if not are_training_files(inputs, dialect, self._training_files) or any(
                 self._has_unknown_partitions(inputs, dialect, name) for name in error.problems
             ):
                 raise
@@ -228,16 +216,12 @@ class Model:
                 options.get("warn", _logger.warning)(problem)
 
     def _has_unknown_partitions(self, inputs: Inputs, dialect: Dialect, column: str) -> bool:
-        """Return whether column is refused for partition values that the lineage does not have."""
-        assert self._lineage is not None
-        items, rules = self._exclusions.items, self.preprocessing.rules
+        """Return whether column is refused for partition values that training did not have."""
         sources = [
             source
             for source in list_sources(inputs, lambda _: None)
             if column in map(normalize_name, source.partition_values)
-            and not is_recorded_period(source, column, self._lineage)
-            and not is_excluded_partition(source, column, items, rules, dialect, self._table_pool)
-            and not is_excluded_source(source, self._lineage)
+            and not is_known_partition(source, column, self._training_files)
         ]
         parts = self._encoder.encode_rows(
             sources, with_labels=False, dialect=dialect, warn=lambda _: None
@@ -247,13 +231,3 @@ class Model:
         except DriftError as error:
             return column in error.problems
         return False
-
-    def _are_training_files(self, inputs: Inputs, dialect: Dialect) -> bool:
-        """Return whether each of inputs is a source file of the dataset, and is read as it was."""
-        if (lineage := self._lineage) is None or any(
-            getattr(dialect, name) not in (getattr(Dialect(), name), lineage.dialect.get(name))
-            for name in ("decimal_mark", "column_decimal_marks", "column_names", "encoding")
-        ):
-            return False
-        expected = {item.sha256 for item in lineage.sources} - {None}
-        return bool(expected) and {item.sha256 for item in hash_sources(inputs)} <= expected

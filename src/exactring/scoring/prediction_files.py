@@ -30,6 +30,7 @@ class Prediction(msgspec.Struct, frozen=True):
     row_count: int
     step: int
     weights_hash: str
+    package_hash: str
 
 
 def write_predictions(
@@ -52,7 +53,11 @@ def write_predictions(
     if is_csv:
         names = _escape_formulas(pa.array(names)).to_pylist()
     open_writer = pyarrow.csv.CSVWriter if is_csv else pyarrow.parquet.ParquetWriter
-    metadata = {"step": str(model.step), "weights_hash": model.weights_hash}
+    metadata = {
+        "step": str(model.step),
+        "weights_hash": model.weights_hash,
+        "package_hash": model.package_hash,
+    }
     sources = list_sources(input_paths, _logger.warning)
     fields = {} if is_csv else find_stored_fields(sources, [*map(normalize_name, key_names)])
     options = {"dialect": dialect, "allow_unknown": allow_unknown, "stored_fields": fields}
@@ -76,7 +81,7 @@ def write_predictions(
             stack.enter_context(
                 open_writer(file, pa.schema(zip(names, types, strict=True), metadata))
             )
-    return Prediction(row_count, model.step, model.weights_hash)
+    return Prediction(row_count, model.step, model.weights_hash, model.package_hash)
 
 
 def _cast_key(column: Column) -> pa.Array:

@@ -6,17 +6,17 @@ import tempfile
 import threading
 import time
 from collections.abc import Callable, Iterator
-from contextlib import ExitStack, contextmanager, suppress
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import IO
 
 import msgspec
 import numpy as np
 
+from exactring.cluster.run_blobs import list_input_copies
 from exactring.cluster.settings import RunSettings
 from exactring.cluster.status import Status
 from exactring.data.encoding import encode_inputs
-from exactring.datasets.manifest import read_manifest
 from exactring.datasets.stored_lineage import SourceRecord
 from exactring.errors import ExactringError, InputError
 from exactring.ingest.lineage import hash_sources
@@ -25,14 +25,15 @@ from exactring.ingest.sources.listing import Inputs
 from exactring.job.arrays import Batch
 from exactring.job.hashes import hash_job
 from exactring.job.spec import Job
-from exactring.object_store import StoreUnavailableError
 from exactring.saved_state.best_checkpoint import BestCheckpoint, BestRecord
 from exactring.saved_state.sources import ClusterSource
 from exactring.scoring.metrics import Metrics
 from exactring.scoring.prediction import require_dataset_hash
 from exactring.scoring.saved_model import evaluate_batches, quantize_snapshot
+from exactring.storage.blob_store import write_verified
 from exactring.storage.commit_record import History
 from exactring.storage.directories.run_directory import COORDINATOR_DIRECTORY, EVENTS_FILE
+from exactring.storage.referenced_blobs import list_directory_copies
 from exactring.system.files import open_output
 
 VALIDATION_EVENT = "validation"
@@ -84,19 +85,21 @@ def validate_during_training(
 
 @contextmanager
 def _open_preprocessing(settings: RunSettings, run_directory: Path) -> Iterator[Path]:
-    """Yield the dataset's directory, or the run's copy of it during an outage of its store."""
-    dataset_hash, directory = require_dataset_hash(settings.job), settings.paths.dataset
-    assert directory is not None
-    with ExitStack() as stack:
-        try:
-            read_manifest(directory, dataset_hash)
-        except StoreUnavailableError as error:
-            try:
-                source = ClusterSource(run_directory)
-                directory = stack.enter_context(source.open_preprocessing(settings.job))
-            except (ExactringError, OSError):
-                raise error from None
-        yield directory
+    """Yield a copy of the run's package, which the dataset may no longer have."""
+    require_dataset_hash(settings.job)
+    if settings.package is None:  # an earlier release resolved the job, and its store is down
+        with ClusterSource(run_directory).open_preprocessing(settings.job) as directory:
+            yield directory
+        return
+    with tempfile.TemporaryDirectory(prefix="exactring-") as temporary_name:
+        for name, blob_hash in settings.package.files.items():
+            copies = (
+                *list_directory_copies(run_directory, blob_hash),
+                *list_input_copies(settings, blob_hash),
+            )
+            if not write_verified(blob_hash, copies, Path(temporary_name, name)):
+                raise InputError(f"{name} in {settings.paths.dataset} is missing or was altered")
+        yield Path(temporary_name)
 
 
 def _store_rows(

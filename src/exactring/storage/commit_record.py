@@ -114,10 +114,14 @@ class CommitRecord(Struct, frozen=True, kw_only=True):
     job_hashes: Annotated[
         tuple[Hash, ...], Meta(min_length=1)
     ]  # every revision, the current one last
-    # The SHA-256 of two files of the current revision, which every voter stores with its bitmaps.
+    # Blobs. Every voter stores those of list_revision_blobs.
     lineage_hash: Hash | None = None  # None in the records of earlier releases
     values_hash: Hash = EMPTY_HASH  # of the job file's exclusions by value
+    exclusion_hashes: tuple[Hash, ...] = ()  # of the lists of keys that the lineage names
     package_hash: Hash | None = None  # of the first start; None for synthetic data
+    sidecar_hashes: tuple[Hash, ...] = ()  # of the package's files outside the dataset hash
+    paths_hash: Hash | None = None  # of a warm start's parent path and row maps
+    dataset_path: str | None = None  # where the leader has found the dataset
     is_resumed: bool | None = None  # the run began from a bundle or backup; None if unknown
     resumed_step: Natural | None = None  # the step of that bundle or backup
     step: Natural
@@ -146,8 +150,9 @@ class CommitRecord(Struct, frozen=True, kw_only=True):
 
     @property
     def file_hashes(self) -> tuple[str, ...]:
-        """The hashes of the lineage and of the excluded values, unless those are empty."""
-        return tuple(h for h in (self.lineage_hash, self.values_hash) if h and h != EMPTY_HASH)
+        """The hashes of the small blobs, which go with every copy of the history."""
+        hashes = self.lineage_hash, self.values_hash, self.package_hash, *self.sidecar_hashes
+        return tuple(item for item in hashes if item and item != EMPTY_HASH)
 
     @property
     def head_step(self) -> int:
@@ -179,10 +184,10 @@ def hash_content(content: bytes) -> str:
     return hashlib.sha256(content).hexdigest()
 
 
-def list_revision_files(record: CommitRecord | None, job: Job) -> list[str]:
-    """Return the hashes of the non-empty files that record and the exclusions of job name."""
-    hashes = {item.bitmap_hash for item in job.exclusions}
-    return sorted(filter(None, hashes.union(record.file_hashes if record else ())))
+def list_revision_blobs(record: CommitRecord, job: Job) -> list[str]:
+    """Return the hashes of the blobs that a dataset with the job's hash need not have."""
+    bitmap_hashes = filter(None, (item.bitmap_hash for item in job.exclusions))
+    return sorted({*record.file_hashes, *record.exclusion_hashes, *bitmap_hashes})
 
 
 def find_first_missing_step(stored: CommitRecord | None, entries: Sequence[LedgerEntry]) -> int:

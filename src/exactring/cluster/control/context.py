@@ -30,7 +30,6 @@ class Context:
     failed_check_count: int = 0  # these two go into each plan
     recomputed_steps: set[int] = field(default_factory=set)
     is_pass_due: bool = False  # training is stopped until the next pass, so no tick is awaited
-    revision_files: dict[str, bytes] = field(default_factory=dict)  # of this term's, by hash
     actions: list[Action] = field(default_factory=list)
 
     def __post_init__(self) -> None:

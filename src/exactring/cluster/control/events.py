@@ -7,7 +7,7 @@ term ends, and performs the actions in the order given.
 from dataclasses import dataclass, field
 
 from exactring.cluster.control.commands import Commands
-from exactring.cluster.protocol import CoordinatorMessage, WorkerMessage
+from exactring.cluster.protocol import CoordinatorMessage, StoreFilePart, WorkerMessage
 from exactring.storage.commit_record import CommitRecord, History
 
 TICK_INTERVAL_S = 0.05
@@ -26,8 +26,8 @@ class Term:
     started_at_unix_s: float = 0.0  # of the term
     # This process has led the run or followed its leader, so it may have missed an edit.
     may_be_outdated: bool = False
-    files: dict[str, bytes] = field(default_factory=dict)  # its revision files, by hash
-    unhashed_lineage: bytes = b""  # its copy, for a record without a lineage_hash
+    # The last known record, with the hashes that an earlier release had only as files.
+    converted_record: CommitRecord | None = None
     commands: Commands = field(default_factory=Commands)  # that earlier terms have confirmed
     is_store_restored: bool = False  # the store is in a copy of the coordinator's directory
     backup_record: CommitRecord | None = None  # the newest one of this job in --backup
@@ -58,6 +58,14 @@ class Recorded:
 @dataclass(frozen=True)
 class EpochRecorded:
     """The last RecordEpoch action has succeeded. If it fails, the server ends the term."""
+
+
+@dataclass(frozen=True)
+class BlobsLoaded:
+    """The last LoadBlobs action has succeeded. If it fails, the server ends the term."""
+
+    intact_hashes: frozenset[str]
+    documents: dict[str, bytes]  # by hash
 
 
 @dataclass(frozen=True)
@@ -94,6 +102,7 @@ Event = (
     | Tick
     | Recorded
     | EpochRecorded
+    | BlobsLoaded
     | ReadRequested
     | StopRequested
     | RetireRequested
@@ -116,13 +125,29 @@ class Close:
 
 @dataclass(frozen=True)
 class Record:
-    """Store files, write history.record to the store, then history to the coordinator's copy.
+    """Write history.record to the store, then history to the coordinator's copy.
 
     At most one is under way, and history does not change meanwhile. Answer with Recorded.
     """
 
     history: History
-    files: dict[str, bytes]  # those of its revision, by hash
+
+
+@dataclass(frozen=True)
+class LoadBlobs:
+    """Store part, and answer with BlobsLoaded: which of hashes the coordinator's store has."""
+
+    hashes: tuple[str, ...]
+    document_hashes: tuple[str, ...]  # those whose content the Leader needs
+    part: StoreFilePart | None
+    searches_inputs: bool  # first restore the missing ones from the dataset, bundle or backup
+
+
+@dataclass(frozen=True)
+class StoreBlob:
+    """Add content to the coordinator's store before any later action reads that."""
+
+    content: bytes
 
 
 @dataclass(frozen=True)
@@ -155,4 +180,4 @@ class Resign:
     reason: str
 
 
-Action = Send | Close | Record | RecordEpoch | AnswerRead | Log | Resign
+Action = Send | Close | Record | LoadBlobs | StoreBlob | RecordEpoch | AnswerRead | Log | Resign

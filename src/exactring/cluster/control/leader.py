@@ -9,14 +9,14 @@ from weakref import WeakSet
 
 from exactring.cluster import protocol
 from exactring.cluster.control import events, reporting
+from exactring.cluster.control.commit.blob_transfer import BlobLoader
 from exactring.cluster.control.commit.deleted_runs import DeletedRuns
 from exactring.cluster.control.commit.discovery import Head, has_longer_ledger
-from exactring.cluster.control.commit.file_transfer import FileLoader
 from exactring.cluster.control.commit.history_copies import HistoryCopies
 from exactring.cluster.control.commit.history_repair import HistoryRepair
 from exactring.cluster.control.commit.publisher import Publisher
 from exactring.cluster.control.commit.reads import ReadConfirmer
-from exactring.cluster.control.commit.revisions import choose_revision
+from exactring.cluster.control.commit.revisions import add_converted_hashes, choose_revision
 from exactring.cluster.control.context import Context
 from exactring.cluster.control.copies.external_checkpoints import ExternalCheckpoints
 from exactring.cluster.control.copies.repair import Repair
@@ -25,7 +25,7 @@ from exactring.cluster.control.health.findings import Finding
 from exactring.cluster.control.isolation import needs_absent_machines
 from exactring.cluster.control.membership.handover import Handover
 from exactring.cluster.control.membership.recovery import Recovery
-from exactring.cluster.control.memory_checks import check_entry, check_files
+from exactring.cluster.control.memory_checks import check_entry
 from exactring.cluster.control.roster import Machine, Roster, Worker
 from exactring.cluster.control.term_state import TermState
 from exactring.cluster.run_checks import find_foreign_run_problem
@@ -65,7 +65,7 @@ class Leader:
         self._repair = Repair(context, self._roster)
         self._handover = Handover(self._state)
         self._history_copies = HistoryCopies(context, self._roster)
-        self._file_loader = FileLoader(context, self._roster)
+        self._blob_loader = BlobLoader(context, self._roster)
         self._history_repair = HistoryRepair(context, self._roster)
         self._statuses: dict[bool, Status] = {}  # by is_confirmed; valid until the next pass
         self._ticked_at_s = self._connected_at_s = self._pass_due_at_s = now_s
@@ -92,12 +92,6 @@ class Leader:
         return self._discovery.newest
 
     @property
-    def mirrored_run_id(self) -> str | None:
-        """The run_id in the coordinator's directory at the start of the term."""
-        mirror = self._context.term.mirror
-        return mirror.record.run_id if mirror else None
-
-    @property
     def publisher(self) -> Publisher | None:
         return self._state.publisher
 
@@ -116,10 +110,6 @@ class Leader:
         if not (publisher and recovery and recovery.is_shutting_down):
             return False
         return publisher.is_idle and recovery.generation is None and not recovery.is_stop_requested
-
-    @property
-    def revision_files(self) -> dict[str, bytes]:
-        return self._context.revision_files
 
     def handle(self, event: Event, now_s: float) -> list[Action]:
         context = self._context
@@ -211,6 +201,8 @@ class Leader:
                 self._unobserved_s = 0.0
             case events.Recorded() if state.publisher:
                 self._finish_recording(state.publisher)
+            case events.BlobsLoaded():
+                self._blob_loader.finish_loading(event)
             case events.EpochRecorded():
                 self._discovery.finish_recording_epoch()
                 self._reads.finish_store_check()
@@ -247,13 +239,11 @@ class Leader:
                 self._discovery.receive_history(worker, message)
             case protocol.FilePart() if machine.pending_request_worker is worker:
                 machine.pending_request_worker = None
-                self._file_loader.receive_part(machine, message)
+                self._blob_loader.receive_part(machine, message)
             case protocol.DiskFailed(reason, is_reply):
                 if is_reply and machine.pending_request_worker is worker:
                     machine.pending_request_worker, machine.is_stale = None, True
                     worker.take_pages()  # of a ReadHistory that failed midway
-                    if machine.state:
-                        check_files(self.revision_files, machine.state.file_hashes)
                 finding = Finding(machine.id, "unusable", f"its disk failed: {reason}")
                 self._roster.report_finding(finding)
             case protocol.EpochConfirmation():
@@ -384,11 +374,12 @@ class Leader:
         if required_step is not None and head_step < required_step:
             self.needs_backup = True
             return
-        if head.history and not self._file_loader.load_files(head.history):
-            self._discovery.head, self._discovery.reason = None, "loading the job's exclusions"
+        stored = head.history and add_converted_hashes(context, head.history)
+        if stored and not self._blob_loader.load_blobs(stored):
+            self._discovery.head, self._discovery.reason = None, "loading the run's files"
             return
         try:
-            history = choose_revision(context, head.history, self._file_loader.files)
+            history = choose_revision(context, stored, self._blob_loader.loaded)
         except (InputError, MismatchError) as error:
             context.fail(error.exit_code, str(error))
             return

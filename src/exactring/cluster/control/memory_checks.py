@@ -1,13 +1,12 @@
 """Checks of what a leader keeps in memory for long. After a failed one, a new term reloads it."""
 
 import zlib
-from collections.abc import Mapping, Sequence
+from collections.abc import Sequence
 
 import msgspec
 
 from exactring.cluster.settings import RunSettings
 from exactring.errors import CorruptionError
-from exactring.storage.commit_record import hash_content
 from exactring.storage.ledger.entry import LedgerEntry, find_broken_link
 
 
@@ -41,12 +40,6 @@ def check_entry(entries: Sequence[LedgerEntry], step: int) -> None:
 
 
 def compute_files_checksum(run: RunSettings) -> list[int]:
-    """Cover the revision files that the coordinator loaded at its start, which no term reloads."""
-    return list(map(zlib.crc32, (run.lineage, run.excluded_values, *run.paths.bitmaps.values())))
-
-
-def check_files(files: Mapping[str, bytes], stored_hashes: Sequence[str]) -> None:
-    """Check those of files, which are by hash, that a machine with stored_hashes lacks."""
-    for file_hash in files.keys() - stored_hashes:
-        if hash_content(files[file_hash]) != file_hash:
-            raise CorruptionError(f"the file {file_hash} in memory does not match its hash")
+    """Cover the blobs that the coordinator loaded at its start, which no term reloads."""
+    blobs = run.lineage, run.excluded_values, *run.paths.bitmaps.values()
+    return [*map(zlib.crc32, blobs), _compute_checksum(run.package)]

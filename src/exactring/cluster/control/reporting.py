@@ -60,6 +60,7 @@ def build_status(term: TermState, is_confirmed: bool, samples_per_second: float)
         exit_code=term.exit_code,
         run_id=_get_public_run_id(term),
         job_hash=published.record.job_hashes[-1] if published else None,
+        package_hash=published.record.package_hash if published else None,
         numerics_version=term.context.run.job.numerics_version,
         saved_step=entry.step if entry else None,
         recomputed_step=recovery.get_recomputed_step() if recovery else None,

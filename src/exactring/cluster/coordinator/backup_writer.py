@@ -11,6 +11,7 @@ from typing import TypeVar
 from exactring.cluster import protocol
 from exactring.cluster.control.copies.external_checkpoints import ExternalCheckpoint
 from exactring.cluster.control.leader import Leader
+from exactring.cluster.coordinator.blobs import CoordinatorBlobs
 from exactring.cluster.coordinator.checkpoint_upload import CheckpointUpload, SendToWorker
 from exactring.cluster.coordinator.ledger_check import LedgerCheck
 from exactring.cluster.coordinator.storage import EventLog
@@ -18,6 +19,7 @@ from exactring.cluster.coordinator.store_probe import StoreProbe
 from exactring.cluster.settings import CoordinatorSettings
 from exactring.errors import ExactringError
 from exactring.job.layout import STATE_BYTES_PER_VALUE, Layout
+from exactring.job.spec import Job
 from exactring.object_store import RequestRefusedError, StoreUnavailableError
 from exactring.storage.backups.shards import (
     ShardIndex,
@@ -27,12 +29,9 @@ from exactring.storage.backups.shards import (
 )
 from exactring.storage.backups.store import BackupStore
 from exactring.storage.backups.upload_owner import UploadOwner
+from exactring.storage.blob_store import read_verified
 from exactring.storage.commit_record import CheckpointId, CommitRecord, History
-from exactring.storage.directories.preprocessing_files import (
-    PREPROCESSING_DIRECTORY,
-    adopt_sidecars,
-    check_sidecars,
-)
+from exactring.storage.referenced_blobs import list_referenced_blobs
 from exactring.system import failpoints
 from exactring.system.background import start_daemon_call
 
@@ -60,7 +59,7 @@ class BackupWriter:
         self._owner = UploadOwner(settings.run_directory)
         self._upload: CheckpointUpload | None = None
         self._has_finished_attempt = False  # the last one, as far as its manifest
-        self._has_compared_sidecars = False
+        self._blobs = CoordinatorBlobs(settings)
         self._uploaded_head: CheckpointId | None = None
         # Since the last manifest: the uploaded steps, and those whose manifest may be in flight.
         self._uploaded_steps: set[int] = set()
@@ -116,9 +115,6 @@ class BackupWriter:
         # hash, and follow it.
         new_archives = [item for item in record.archives if item not in stored_archives]
         problems = await self._upload_archives(history, new_archives)
-        if not self._has_compared_sidecars and newest and newest.record.run_id == record.run_id:
-            await self._adopt_sidecars(history)
-        self._has_compared_sidecars = True
         is_written = await self._write_metadata(
             history, [item for item in archives.values() if item.step <= record.step]
         )
@@ -147,9 +143,9 @@ class BackupWriter:
             if (
                 await _call_in_thread(lambda: store.is_intact(newest))
                 and all([await self._has_checkpoint(item) for item in record.archives])
-                and not await _call_in_thread(lambda: store.find_missing_preprocessing(stored, job))
+                and not await _call_in_thread(lambda: store.find_missing_blob(stored, job))
             ):
-                return await _call_in_thread(lambda: check_sidecars(store.directory, job))
+                return
         raise ExactringError(
             f"{store.directory} has no complete backup of step {record.head_step}, and too few "
             "machines are connected to write one"
@@ -183,25 +179,27 @@ class BackupWriter:
         except (OSError, ExactringError) as error:  # the backup is only larger than it need be
             self._event_log.append("backup_cleanup_failed", {"reason": str(error)})
 
-    async def _adopt_sidecars(self, history: History) -> None:
-        """A directory without the run has the dataset's sidecars, and the backup the run's."""
-        dataset_hash, directory = history.job.data.dataset_hash, self._settings.run_directory
-        if dataset_hash and self._leader.mirrored_run_id != history.record.run_id:
-            files = self._settings.unhashed_files  # the HTTP API and later terms use it too
-            adopt = partial(adopt_sidecars, self._store.directory, directory, dataset_hash, files)
-            files.update(await _call_in_thread(adopt))
+    async def _copy_blobs(self, record: CommitRecord, job: Job) -> None:
+        """Write the blobs that the backup lacks, and read them back."""
+        store, list_copies = self._store, self._blobs.list_copies
+
+        def read_blob(blob_hash: str) -> bytes | None:
+            return read_verified(blob_hash, list_copies(blob_hash))
+
+        for item in await _call_in_thread(lambda: list_referenced_blobs(record, job, read_blob)):
+            await _call_in_thread(partial(self._copy_blob, item))
+        if blob_hash := await _call_in_thread(lambda: store.find_missing_blob(record, job)):
+            raise ExactringError(f"{store.blobs.get_path(blob_hash)} differs from what was written")
+
+    def _copy_blob(self, blob_hash: str) -> None:
+        if not self._store.blobs.restore_blob(blob_hash, self._blobs.list_copies(blob_hash)):
+            path = self._blobs.store.get_path(blob_hash)
+            raise ExactringError(f"{path} is missing or damaged; restart the coordinator")
 
     async def _write_metadata(self, history: History, archives: Collection[CheckpointId]) -> bool:
         """Write all but the checkpoints, read it back, and return whether a manifest was added."""
-        store, preprocessing = self._store, self._settings.run_directory / PREPROCESSING_DIRECTORY
-        unhashed_files = self._settings.unhashed_files
-        await _call_in_thread(lambda: store.copy_preprocessing(preprocessing, unhashed_files))
-        record, job = history.record, history.job
-        if name := await _call_in_thread(lambda: store.find_missing_preprocessing(record, job)):
-            raise ExactringError(
-                f"{preprocessing / name} is missing or damaged; restart the coordinator"
-            )
-        await _call_in_thread(lambda: check_sidecars(store.directory, job))
+        store, record = self._store, history.record
+        await self._copy_blobs(record, history.job)
         await _call_in_thread(lambda: store.check_revision(record))
         with suppress(OSError):  # an unreadable file is replaced
             if await _call_in_thread(lambda: store.has_history(history, archives)):

@@ -16,6 +16,7 @@ from exactring.cluster.control.events import Term
 from exactring.cluster.control.leader import Leader
 from exactring.cluster.control.memory_checks import compute_files_checksum
 from exactring.cluster.coordinator.backups import read_backup_record
+from exactring.cluster.coordinator.blobs import CoordinatorBlobs
 from exactring.cluster.coordinator.command_log import CommandLog
 from exactring.cluster.coordinator.driver import LeaderDriver, compute_disk_timeout_s
 from exactring.cluster.coordinator.internal_errors import DamagedCodeHandler, InternalErrors
@@ -30,7 +31,9 @@ from exactring.job.spec import Job
 from exactring.storage.commit_record import CommitRecord, History
 
 HAND_OVER_DELAY_S = 3 * POLL_INTERVAL_S  # after resigning, so that another candidate wins
-_DirectoryContent = tuple[History | None, dict[str, bytes], bytes]
+_DirectoryContent = tuple[
+    History | None, CommitRecord | None
+]  # the mirror and Term.converted_record
 _logger = logging.getLogger(__name__)
 
 
@@ -47,6 +50,7 @@ class Candidate:
         self.waiting_workers = WaitingWorkers(storage, settings.run.options.failure_timeout_s)
         self._settings = settings
         self._storage = storage
+        self.blobs = CoordinatorBlobs(settings)
         self._event_log = event_log
         self._driver: LeaderDriver | None = None
         self.command_log = CommandLog(settings, storage)
@@ -130,7 +134,7 @@ class Candidate:
 
     async def _start_term(self, term_id: str) -> LeaderDriver:
         stored_record = await self._storage.read_stored_record()
-        mirror, files, unhashed_lineage = await self._open_mirror(stored_record)
+        mirror, converted_record = await self._open_mirror(stored_record)
         term = Term(
             leader_id=secrets.token_hex(16),
             stored_record=stored_record,
@@ -144,15 +148,16 @@ class Candidate:
             earlier_stops=self.command_log.earlier_stops,
             started_at_unix_s=time.time(),
             may_be_outdated=self.guard.has_followed or self._has_published,
-            files=files,
-            unhashed_lineage=unhashed_lineage,
+            converted_record=converted_record,
         )
         if self._storage.store.term_id != term_id:
             raise StoreError("the lease was lost while the history was read")
         self._repair_job()
         self._event_log.append("term_started", {"url": self._storage.store.leader_url})
         leader = Leader(self._settings.run, term, time.monotonic())
-        return LeaderDriver(leader, term_id, self._storage, self._event_log, self._settings)
+        return LeaderDriver(
+            leader, term_id, self._storage, self._event_log, self._settings, blobs=self.blobs
+        )
 
     async def _open_mirror(self, record: CommitRecord | None) -> _DirectoryContent:
         """Renew the lease meanwhile, because reading a long ledger takes longer than it lasts."""
@@ -166,7 +171,9 @@ class Candidate:
                 )
             mirror = await storage.open_mirror(checks_chain=self._crash_count > 0)
             known = record or (mirror.record if mirror else None)
-            return mirror, *await storage.read_revision_files(known, self._settings.run)
+            return mirror, known and await storage.call_disk(
+                partial(self.blobs.convert_record, known)
+            )
 
         opening, entry_count = asyncio.create_task(read_directory()), record.step if record else 0
         try:

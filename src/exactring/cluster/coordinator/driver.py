@@ -13,6 +13,7 @@ from aiohttp import web
 from exactring.cluster.control import events
 from exactring.cluster.control.leader import Leader
 from exactring.cluster.coordinator.backups import BackupScheduler
+from exactring.cluster.coordinator.blobs import CoordinatorBlobs
 from exactring.cluster.coordinator.done_delivery import DoneDelivery
 from exactring.cluster.coordinator.ledger_check import LedgerCheck
 from exactring.cluster.coordinator.storage import CoordinatorStorage, EventLog
@@ -22,6 +23,7 @@ from exactring.cluster.protocol import (
     Done,
     LedgerPage,
     Release,
+    StoreFilePart,
     WorkerMessage,
     encode_message,
 )
@@ -55,6 +57,8 @@ class LeaderDriver:
         storage: CoordinatorStorage,
         event_log: EventLog,
         settings: CoordinatorSettings,
+        *,
+        blobs: CoordinatorBlobs,
     ) -> None:
         self.leader = leader
         self.term_id = term_id
@@ -62,7 +66,7 @@ class LeaderDriver:
         self.has_crashed = False  # the Leader raised an exception, or its memory is damaged
         self.record_count = 0
         self.write_problem: str | None = None  # why a failed write ended the term
-        self._storage = storage
+        self._storage, self._blobs = storage, blobs
         self._event_log = event_log
         self._failure_timeout_s = settings.run.options.failure_timeout_s
         self._ids = itertools.count(1)
@@ -71,7 +75,7 @@ class LeaderDriver:
         # By connection id. Workers may exit on Done, so a shared store gets the outcome first.
         self._deferred_done: dict[int, Done] | None = None if settings.store_url is None else {}
         self._ticker = asyncio.create_task(self._send_ticks())
-        self._recorder: asyncio.Task[None] | None = None
+        self._disk_tasks: set[asyncio.Task[None]] = set()
         self.done_delivery = DoneDelivery(self._failure_timeout_s, self._send_message)
         self.ledger_check = LedgerCheck(self._abort_term)
         self._backups = BackupScheduler(
@@ -148,7 +152,7 @@ class LeaderDriver:
             return
         self.has_ended = True
         self._event_log.append("term_ended", {"reason": reason})
-        for task in filter(None, (self._ticker, self._recorder, self._backup_task)):
+        for task in (self._ticker, *self._disk_tasks, self._backup_task):
             task.cancel()
         for connection in self._connections.values():
             connection.close()
@@ -185,6 +189,8 @@ class LeaderDriver:
             case events.Send(connection_id, LedgerPage() as page):
                 if connection := self._connections.get(connection_id):
                     connection.send(page)
+            case events.Send(connection_id, StoreFilePart() as request):
+                self._start_write(partial(self._send_part, connection_id, request), "a file")
             case events.Send(connection_id, message):
                 if connection := self._connections.get(connection_id):
                     if id(message) not in frames:
@@ -194,9 +200,14 @@ class LeaderDriver:
                 self._backups.observe_message(connection_id, None)
                 if connection := self._connections.get(connection_id):
                     connection.close()
-            case events.Record(history, _):
+            case events.Record(history):
                 entry_count = 0 if self.record_count else len(history.entries)
                 self._start_write(partial(self._record_history, action), "the head", entry_count)
+            case events.LoadBlobs():
+                load = partial(self._blobs.load_blobs, action)
+                self._start_write(partial(self._storage.call_disk, load), "a file")
+            case events.StoreBlob(content):
+                self._start_write(partial(self._store_blob, content), "a file")
             case events.RecordEpoch(epoch):
                 self._start_write(partial(self._record_epoch, epoch), "the epoch")
             case events.AnswerRead(request_id, is_confirmed):
@@ -213,7 +224,10 @@ class LeaderDriver:
                 assert_never(action)
 
     def _start_write(
-        self, write: Callable[[], Awaitable[events.Event]], subject: str, entry_count: int = 0
+        self,
+        write: Callable[[], Awaitable[events.Event | None]],
+        subject: str,
+        entry_count: int = 0,
     ) -> None:
         """Dispatch the event that write returns, or end the term if it fails."""
         timeout_s = compute_disk_timeout_s(self._failure_timeout_s, entry_count)
@@ -229,13 +243,25 @@ class LeaderDriver:
                 self.write_problem = f"cannot record {subject}: {error!r}"
                 self.end_term(self.write_problem)
             else:
-                self.dispatch(event)
+                if event is not None:
+                    self.dispatch(event)
 
         if not self.has_ended:
-            self._recorder = asyncio.create_task(run_write())
+            self._disk_tasks.add(task := asyncio.create_task(run_write()))
+            task.add_done_callback(self._disk_tasks.discard)
+
+    async def _store_blob(self, content: bytes) -> None:
+        await self._storage.call_disk(partial(self._blobs.store.add_blob, content))
+
+    async def _send_part(self, connection_id: int, request: StoreFilePart) -> None:
+        blob_hash, part_index = request.file_hash, request.part_index
+        part = await self._storage.call_disk(partial(self._blobs.read_part, blob_hash, part_index))
+        self._send_message(connection_id, StoreFilePart(blob_hash, part_index, part))
 
     async def _record_history(self, action: events.Record) -> events.Event:
-        await self._storage.record_history(self.term_id, action.history, action.files)
+        await self._storage.record_history(self.term_id, action.history)
+        if self.record_count == 0:  # the records of one term name the same blobs
+            await self._storage.call_disk(partial(self._blobs.collect_garbage, action.history))
         self.record_count += 1
         return events.Recorded()
 

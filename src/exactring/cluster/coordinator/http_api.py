@@ -30,12 +30,6 @@ from exactring.cluster.settings import CoordinatorSettings
 from exactring.cluster.status import FINAL_STATES, CheckpointHolders, Status
 from exactring.cluster.store.backend import StoreError
 from exactring.storage.commit_record import History
-from exactring.storage.directories.preprocessing_files import (
-    SIDECAR_NAMES,
-    find_dataset_path,
-    find_sidecar,
-)
-from exactring.storage.directories.resolved_job import RESOLVED_JOB_KIND
 from exactring.storage.ledger.entry import encode_entries
 from exactring.system.decoding import DECODE_ERRORS
 
@@ -43,9 +37,6 @@ JSON_LINES_TYPE = "application/x-ndjson"
 ENTRIES_PER_WRITE = 500  # about 5 ms of encoding, after which heartbeats get their turn
 STOP_WAIT_S = 3.0  # below a follower's read timeout; the client repeats the request
 MAX_STEP_DIGITS = 19
-_SIDECAR_PATH = (
-    "/v1/{kind:" + "|".join([*SIDECAR_NAMES, RESOLVED_JOB_KIND]) + "}/{hash:[0-9a-f]{64}}"
-)
 
 
 class RetireRequest(msgspec.Struct, forbid_unknown_fields=True):
@@ -80,9 +71,7 @@ class HttpApi:
                 web.get("/v1/checkpoint", route(_get_checkpoint)),
                 web.get("/v1/events", route(self._get_events)),
                 web.get(REVISION_PATH, route(_get_revision)),
-                *build_file_routes(self._settings, route),
-                web.get("/v1/dataset-path/{hash:[0-9a-f]{64}}", self._get_dataset_path),
-                web.get(_SIDECAR_PATH, self._get_sidecar),
+                *build_file_routes(self._candidate.blobs, route),
                 web.get("/v1/own-events", self._get_own_events),
                 web.post("/v1/stop", route(self._post_stop)),
                 web.post("/v1/retire", route(self._post_retire)),
@@ -145,19 +134,6 @@ class HttpApi:
 
     async def _get_own_events(self, _: web.Request) -> web.Response:
         return web.Response(body=await self._event_log.read_lines(), content_type=JSON_LINES_TYPE)
-
-    async def _get_dataset_path(self, request: web.Request) -> web.Response:
-        directory, dataset_hash = self._settings.run_directory, request.match_info["hash"]
-        return web.Response(
-            body=await asyncio.to_thread(find_dataset_path, directory, dataset_hash)
-        )
-
-    async def _get_sidecar(self, request: web.Request) -> web.Response:
-        directory, dataset_hash = self._settings.run_directory, request.match_info["hash"]
-        kind = request.match_info["kind"]
-        if (content := self._settings.unhashed_files.get(f"{dataset_hash}.{kind}")) is None:
-            content = await asyncio.to_thread(find_sidecar, directory, dataset_hash, kind)
-        return web.Response(body=content)
 
     async def _post_stop(self, _: web.Request, driver: LeaderDriver) -> web.Response:
         leader, at_unix_s, deadline_s = driver.leader, time.time(), time.monotonic() + STOP_WAIT_S

@@ -7,7 +7,6 @@ import signal
 import socket
 from collections.abc import Iterator
 from contextlib import AsyncExitStack, ExitStack, closing, contextmanager
-from dataclasses import replace
 
 from aiohttp import web
 
@@ -19,6 +18,7 @@ from exactring.cluster.coordinator.driver import LeaderDriver, TermEndedError
 from exactring.cluster.coordinator.forwarding import Forwarder
 from exactring.cluster.coordinator.http_api import HttpApi
 from exactring.cluster.coordinator.job_guard import JobGuard, find_directory_problem
+from exactring.cluster.coordinator.job_inputs import store_job_inputs
 from exactring.cluster.coordinator.liveness import monitor_liveness
 from exactring.cluster.coordinator.storage import CoordinatorStorage, EventLog
 from exactring.cluster.network.addresses import choose_advertised_host, format_url, open_listener
@@ -33,8 +33,6 @@ from exactring.cluster.store.sqlite import SqliteBackend
 from exactring.cluster.store.store_url import open_backend
 from exactring.errors import InputError
 from exactring.object_store.transient_errors import reclassify_disk_faults
-from exactring.storage.directories.preprocessing_files import read_unhashed_files
-from exactring.storage.directories.resolved_job import store_job_inputs
 from exactring.storage.directories.run_directory import (
     COORDINATOR_DIRECTORY,
     STORE_FILE,
@@ -68,7 +66,6 @@ def run_coordinator(
         owner_id = compute_directory_id(lock.directory, url)
         if settings.store_url is not None and (refusal := find_directory_problem(settings)):
             return refusal
-        settings = replace(settings, unhashed_files=read_unhashed_files(lock.directory))
         store = ControlStore(backend, url, settings.store_url is None, owner_id=owner_id)
         try:
             return asyncio.run(
@@ -93,7 +90,7 @@ def open_coordinator(
         listener = stack.enter_context(listener or open_listener(settings.host, settings.port))
         with reclassify_disk_faults():
             lock = stack.enter_context(closing(DirectoryLock(directory)))
-            store_job_inputs(settings.run, directory)
+            store_job_inputs(settings.run, settings.blob_store)
         check_backup_path(settings.run)
         host = advertised_host or choose_advertised_host(settings.host)
         url = format_url(host, listener.getsockname()[1], credentials is not None)

@@ -5,7 +5,7 @@ import logging
 import os
 import time
 from collections import Counter
-from collections.abc import Awaitable, Callable, Mapping
+from collections.abc import Awaitable, Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
@@ -15,7 +15,6 @@ import msgspec
 
 from exactring.cluster.control.commands import Commands
 from exactring.cluster.rate_limit import RateLimiter
-from exactring.cluster.settings import RunSettings
 from exactring.cluster.status import Status
 from exactring.cluster.store.backend import StoreError
 from exactring.cluster.store.election import (
@@ -29,14 +28,9 @@ from exactring.cluster.store.election import (
 )
 from exactring.job.hashes import hash_job
 from exactring.storage.checksummed_json import decode_value, encode_value
-from exactring.storage.commit_record import CommitRecord, History, Natural, list_revision_files
+from exactring.storage.commit_record import CommitRecord, History, Natural
 from exactring.storage.directories.blobs import is_media_error
 from exactring.storage.directories.history import HistoryStore
-from exactring.storage.directories.preprocessing_files import (
-    find_hashed_files,
-    find_lineage,
-    store_hashed_files,
-)
 from exactring.storage.directories.run_directory import EVENTS_FILE, read_event_log
 from exactring.storage.ledger.entry import find_broken_link
 from exactring.system import failpoints
@@ -71,13 +65,16 @@ class CoordinatorStorage:
         self.record_listener: Callable[[str, CommitRecord], Awaitable[None]] | None = None
         self._lock = lock
         self._mirror = HistoryStore(lock.directory)
-        self._stored_files: tuple[str, set[str]] | None = None  # a term id, and their hashes
         self._is_mirror_damaged = False
         self._store_thread = ThreadPoolExecutor(1, "store")
         self._disk_thread = ThreadPoolExecutor(1, "mirror")
 
     async def call_store(self, call: Callable[[], Result]) -> Result:
         return await asyncio.wrap_future(self._store_thread.submit(call))
+
+    def call_disk(self, call: Callable[[], Result]) -> Awaitable[Result]:
+        """Calls run in the order in which they are passed."""
+        return asyncio.wrap_future(self._disk_thread.submit(call))
 
     async def read_stored_record(self) -> CommitRecord | None:
         record: CommitRecord | None = await self._read_value(RECORD_KEY, CommitRecord)
@@ -120,29 +117,8 @@ class CoordinatorStorage:
 
         return await asyncio.wrap_future(self._disk_thread.submit(open_and_read))
 
-    async def read_revision_files(
-        self, record: CommitRecord | None, run: RunSettings
-    ) -> tuple[dict[str, bytes], bytes]:
-        """Return Term.files and Term.unhashed_lineage."""
-
-        def read_files() -> tuple[dict[str, bytes], bytes]:
-            directory, lineage = self._lock.directory, b""
-            if record and record.lineage_hash is None:
-                lineage = find_lineage(directory, record.job_hashes[-1])
-                lineage = lineage or find_lineage(directory, record.settings_hash)
-            hashes = set(list_revision_files(record, run.job)).difference(run.paths.bitmaps)
-            return find_hashed_files(directory, hashes), lineage
-
-        return await asyncio.wrap_future(self._disk_thread.submit(read_files))
-
-    async def record_history(
-        self, term_id: str, history: History, files: Mapping[str, bytes]
-    ) -> None:
-        """Write files, the record to the store, then the mirror; raises StoreError or OSError."""
-        if self._stored_files != (term_id, set(files)):
-            future = self._disk_thread.submit(store_hashed_files, self._lock.directory, files)
-            await asyncio.wrap_future(future)
-            self._stored_files = term_id, set(files)
+    async def record_history(self, term_id: str, history: History) -> None:
+        """Write the record to the store, and then the mirror; raises StoreError or OSError."""
         value = encode_value(history.record)
         await asyncio.wrap_future(
             self._disk_thread.submit(failpoints.hit, "coordinator.before_record")

@@ -9,7 +9,7 @@ import msgspec
 from exactring.cluster.network.handover_messages import HandoverRequest, PeerNotice
 from exactring.storage.checkpoints.chunk_file import MAX_CHUNK_BYTES
 from exactring.storage.checkpoints.manifest import HASH_SIZE, hash_chunk_state
-from exactring.storage.commit_record import Natural
+from exactring.storage.commit_record import Hash, Natural
 from exactring.system.decoding import DECODE_ERRORS
 from exactring.transport.connection import Connection
 from exactring.transport.endpoint import TlsContexts, open_request_connection
@@ -46,7 +46,12 @@ class HistoryRequest(msgspec.Struct, frozen=True, tag=True):
     ledger_offset: Natural
     job_hash: str
     manifest_hashes: tuple[str, ...]
-    file_hashes: tuple[str, ...]
+
+
+class BlobRequest(msgspec.Struct, frozen=True, tag=True):
+    """Answered by send_blobs."""
+
+    hashes: list[Hash]
 
 
 class PageRequest(msgspec.Struct, frozen=True, tag=True):
@@ -89,6 +94,7 @@ PeerRequest = (
     | DiskRequest
     | PlanRequest
     | HistoryRequest
+    | BlobRequest
     | PageRequest
     | DatasetRequest
     | HandoverRequest

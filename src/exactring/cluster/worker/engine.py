@@ -13,7 +13,6 @@ from exactring.cluster.settings import WorkerSettings
 from exactring.cluster.worker.pages.page_prefetch import PagePrefetcher
 from exactring.cluster.worker.resources import Resources
 from exactring.cluster.worker.state.loading import ChunksUnavailableError
-from exactring.datasets.bitmap_cache import BitmapCache, delete_cached_bitmaps
 from exactring.datasets.bitmaps import Bitmaps
 from exactring.datasets.manifest import RECORDS_NAME
 from exactring.datasets.shard_cache import delete_cached_shards
@@ -26,6 +25,8 @@ from exactring.numerics.sampling.schedule import Schedule
 from exactring.numerics.slice_trainer import SliceTrainer
 from exactring.object_store import S3Path, parse_path
 from exactring.step.slice_pass import ReadRecords
+from exactring.storage.bitmap_cache import delete_cached_bitmaps, load_cached_bitmaps
+from exactring.storage.blob_store import Copy
 from exactring.system import failpoints
 
 SHARD_DIRECTORY = "shards"
@@ -75,18 +76,20 @@ def get_dataset(settings: WorkerSettings, plan: Plan) -> Path | None:
 
 
 def load_bitmaps(resources: Resources, plan: Plan) -> Bitmaps:
-    settings = resources.settings
+    settings, watchdog = resources.settings, resources.watchdog
 
-    def request_part(bitmap_hash: str, part_index: int) -> bytes:
+    def list_copies(bitmap_hash: str) -> list[Copy]:
         client = CoordinatorClient(",".join(settings.coordinator_urls), settings.credentials)
-        try:
-            return client.read_bitmap_part(bitmap_hash, part_index)
-        except UnavailableError as error:
-            raise ChunksUnavailableError(f"cannot fetch the excluded records: {error}") from error
+        return client.list_blob_copies(bitmap_hash)
 
-    cache = BitmapCache(settings.data_directory, request_part, resources.watchdog.count_progress)
-    with resources.watchdog.declare_wait("peers"):  # each request has its own timeout
-        return cache.load_bitmaps(plan.job, get_dataset(settings, plan))
+    directory, dataset = settings.data_directory, get_dataset(settings, plan)
+    try:
+        with watchdog.declare_wait("peers"):  # each request has its own timeout
+            return load_cached_bitmaps(
+                directory, plan.job, dataset, list_copies, watchdog.count_progress
+            )
+    except UnavailableError as error:
+        raise ChunksUnavailableError(f"cannot fetch the excluded records: {error}") from error
 
 
 def delete_caches(data_directory: Path) -> None:

@@ -76,6 +76,7 @@ class _WorkerProcess:
         self._directory_id = compute_directory_id(path.parent, address)
         tls = load_tls_contexts(settings.credentials)
         self._resources = Resources(settings, history, tls, ThreadPool(settings.thread_count))
+        history.blobs.record_progress = self._resources.watchdog.restart_timers
         self._training = TrainingThread(self._resources)
         self._health = HealthMeter(self._resources, self._training)
         self._link_reports = LinkReportFilter(self._training)

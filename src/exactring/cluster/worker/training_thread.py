@@ -5,7 +5,9 @@ from contextlib import suppress
 from exactring.cluster import protocol
 from exactring.cluster.machine.handover.receiver import CopyReceiver
 from exactring.cluster.machine.peer_registry import PeerRegistry
+from exactring.cluster.network.blob_transfer import send_blobs
 from exactring.cluster.network.chunk_transfer import (
+    BlobRequest,
     DatasetRequest,
     DeltaRequest,
     HistoryRequest,
@@ -160,6 +162,8 @@ class TrainingThread:
             self.job_end.serve_request(connection, request)
         elif isinstance(request, HistoryRequest):
             serve_history(resources, connection, request)
+        elif isinstance(request, BlobRequest):
+            send_blobs(connection, resources.history.blobs, request.hashes)
         elif isinstance(request, PageRequest | DatasetRequest):
             if prefetcher := self.page_prefetcher:
                 prefetcher.serve_request(connection, request)

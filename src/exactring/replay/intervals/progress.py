@@ -8,6 +8,7 @@ import msgspec
 from msgspec import Struct
 from msgspec.structs import replace
 
+from exactring.cluster.run_blobs import add_input_hashes
 from exactring.cluster.settings import RunSettings
 from exactring.errors import InputError
 from exactring.job.hashes import hash_job
@@ -16,7 +17,7 @@ from exactring.replay.intervals.messages import Mismatch, Snapshot, Task
 from exactring.storage.checkpoints.chunk_file import ChunkState
 from exactring.storage.checkpoints.manifest import hash_manifest, split_hashes
 from exactring.storage.checkpoints.store import CheckpointStore
-from exactring.storage.commit_record import CheckpointId, CommitRecord, History, hash_content
+from exactring.storage.commit_record import CheckpointId, CommitRecord, History
 from exactring.storage.directories.history import HistoryStore
 from exactring.storage.directories.run_directory import INTERVALS_FILE, list_machine_directories
 from exactring.storage.ledger.comparison import describe_differing_moments
@@ -230,11 +231,10 @@ class ProgressStore:
             members=(),
             settings_hash=run.hash_settings(),
             job_hashes=(hash_job(run.job),),
-            lineage_hash=hash_content(run.lineage),
             step=head.step,
             data_cursor=entries[-1].data_cursor,
             chain_hash=entries[-1].chain_hash,
             recent_saves=(head,),
             archives=archives,
         )
-        return History(record, run.job, entries, manifests)
+        return History(add_input_hashes(record, run), run.job, entries, manifests)

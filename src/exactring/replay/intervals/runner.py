@@ -13,7 +13,6 @@ from collections.abc import Callable
 from typing import Any
 
 from exactring.cluster.settings import WorkerSettings
-from exactring.datasets.bitmap_cache import BitmapCache
 from exactring.datasets.source import open_source
 from exactring.errors import InputError, OverflowRefusal
 from exactring.kernels.threads import ThreadPool
@@ -25,6 +24,7 @@ from exactring.replay.intervals.messages import Assignment, Mismatch, TaskInput,
 from exactring.replay.intervals.snapshots import SnapshotWriter
 from exactring.step.ledger_entries import build_start_entry, build_step_entry
 from exactring.step.local_trainer import LocalTrainer
+from exactring.storage.bitmap_cache import load_cached_bitmaps
 from exactring.storage.checkpoints.store import CheckpointStore
 from exactring.storage.ledger.comparison import describe_mismatch
 from exactring.storage.ledger.entry import LedgerEntry
@@ -112,8 +112,10 @@ class IntervalRunner:
         if dataset is None and task_input.dataset_path:
             dataset = parse_path(task_input.dataset_path)
         source = self._retry_request(lambda: open_source(job, dataset))
-        cache = BitmapCache(settings.data_directory, self._client.read_bitmap_part)
-        bitmaps = self._retry_request(lambda: cache.load_bitmaps(job, dataset))
+        directory, list_copies = settings.data_directory, self._client.list_blob_copies
+        bitmaps = self._retry_request(
+            lambda: load_cached_bitmaps(directory, job, dataset, list_copies)
+        )
         loader = TrainerLoader(task_input, source, bitmaps, self._pool)
         trainer = loader.load_snapshot(self._store, snapshot_id) if snapshot_id else None
         return trainer or loader.load_origin(self._client, self._retry_request)

@@ -14,7 +14,8 @@ from aiohttp import hdrs, web
 
 from exactring.cluster.coordinator import metrics
 from exactring.cluster.coordinator.access import build_access_middleware
-from exactring.cluster.coordinator.file_routes import build_bitmap_route
+from exactring.cluster.coordinator.blobs import CoordinatorBlobs
+from exactring.cluster.coordinator.file_routes import build_input_route
 from exactring.cluster.coordinator.http_api import (
     JSON_LINES_TYPE,
     STOP_WAIT_S,
@@ -27,6 +28,7 @@ from exactring.cluster.network.credentials import load_http_server_context
 from exactring.cluster.protocol import MAX_MESSAGE_BYTES, PROTOCOL_VERSION, WORKER_PATH
 from exactring.cluster.settings import CoordinatorSettings
 from exactring.cluster.status import Status
+from exactring.datasets.package import hash_package
 from exactring.errors import InputError
 from exactring.job.hashes import hash_job
 from exactring.object_store import StoreUnavailableError
@@ -129,7 +131,7 @@ class _Server:
                 web.get("/v1/checkpoint", _refuse_checkpoint_reader),
                 web.get("/v1/events", self._get_events),
                 web.get("/v1/own-events", self._get_events),
-                build_bitmap_route(self._settings),
+                build_input_route(CoordinatorBlobs(self._settings)),
                 web.post("/v1/stop", self._post_stop),
                 web.get(WORKER_PATH, _refuse_ring_worker),
                 web.post(messages.REPORT_PATH, self._post_report),
@@ -151,6 +153,7 @@ class _Server:
             exit_code=exit_code,
             run_id=scheduler.progress.run_id,
             job_hash=self._job_hash,
+            package_hash=hash_package(package) if (package := self._settings.run.package) else None,
             numerics_version=job.numerics_version,
             saved_step=entry.step if entry else None,
             total_steps=job.steps,

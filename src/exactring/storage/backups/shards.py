@@ -14,11 +14,11 @@ from exactring.datasets.regular_files import MAX_DOCUMENT_BYTES, InvalidFileErro
 from exactring.errors import ExactringError
 from exactring.object_store import S3Path
 from exactring.object_store.client import PreconditionError
-from exactring.storage.backups.content_checks import ContentChecks
 from exactring.storage.checkpoints.file_deletion import compile_file_pattern
 from exactring.storage.checkpoints.manifest import hash_chunk_state, hash_manifest, split_hashes
 from exactring.storage.checkpoints.store import CheckpointStore
 from exactring.storage.commit_record import CheckpointId, Shard
+from exactring.storage.content_checks import ContentChecks
 from exactring.system.background import ThreadExecutor, start_daemon_call
 from exactring.system.decoding import DECODE_ERRORS
 from exactring.system.files import create_directory, write_durably

@@ -9,7 +9,7 @@ import itertools
 import logging
 import re
 import time
-from collections.abc import Collection, Iterator, Mapping
+from collections.abc import Collection, Iterator
 from contextlib import suppress
 from pathlib import Path
 from typing import Annotated
@@ -31,14 +31,13 @@ from exactring.storage.backups.shards import (
     write_file,
 )
 from exactring.storage.backups.upload_owner import UploadOwner
+from exactring.storage.blob_store import open_run_blobs
 from exactring.storage.commit_record import (
     EMPTY_HASH,
     CheckpointId,
     CommitRecord,
     Hash,
     History,
-    hash_content,
-    list_revision_files,
 )
 from exactring.storage.ledger.entry import (
     LedgerEntry,
@@ -46,21 +45,20 @@ from exactring.storage.ledger.entry import (
     encode_entries,
     find_broken_link,
 )
+from exactring.storage.referenced_blobs import list_referenced_blobs
 from exactring.system.decoding import DECODE_ERRORS
 
-BACKUP_FORMAT_VERSION = 1
+BACKUP_FORMAT_VERSION = 2  # the records of format 1 name no package
 RETAINED_MANIFEST_COUNT = 2  # a reader may still be loading the older one
 MANIFEST_TIMEOUT_S = 300.0  # after its ledger. A later manifest may find its shards deleted.
-PREPROCESSING_NAME = "preprocessing"  # a copy of that of the coordinator's directory
 _LEDGERS_NAME, _EVENTS_NAME = "ledgers", "events"
 _STEP_NAMES = {  # by directory name; any other name is of the user's own file
     CHECKPOINTS_NAME: re.compile(r"step-(\d{9,})"),
     _LEDGERS_NAME: re.compile(r"step-(\d{9,})-[0-9a-f]{64}\.jsonl"),
     MANIFESTS_NAME: MANIFEST_NAME,
 }
-_HASH_NAME = re.compile(r"[0-9a-f]{64}")
 _MAX_ENTRY_BYTES = 1 << 20  # as in a bundle; an entry has 11 bytes for each tensor
-_MAX_EVENT_LOG_BYTES = _MAX_LINEAGE_BYTES = 4 << 30
+_MAX_EVENT_LOG_BYTES = 4 << 30
 
 _logger = logging.getLogger(__name__)
 
@@ -83,7 +81,15 @@ class BackupManifest(msgspec.Struct, frozen=True):
 def describe_content(record: CommitRecord) -> tuple[object, ...]:
     """Return the fields of record that determine its backup."""
     head = record.step, record.chain_hash, record.data_cursor, record.checkpoints[-1]
-    return record.public_run_id, *_describe_revision(record), *head, record.archives, record.failure
+    fields = (
+        record.public_run_id,
+        *_describe_revision(record),
+        *head,
+        record.archives,
+        record.failure,
+    )
+    blobs = record.package_hash, record.sidecar_hashes, record.exclusion_hashes, record.paths_hash
+    return (*fields, *blobs, record.dataset_path) if any(blobs) or record.dataset_path else fields
 
 
 def _describe_revision(record: CommitRecord) -> tuple[object, ...]:
@@ -96,6 +102,7 @@ class BackupStore:
     def __init__(self, directory: Path) -> None:
         self.directory = directory
         self.checkpoints = ShardStore(directory / CHECKPOINTS_NAME)
+        self.blobs = open_run_blobs(directory)
         self._checks = self.checkpoints.content_checks
         self._is_claimed = False  # so files without a marker were written while it was emptied
 
@@ -122,7 +129,8 @@ class BackupStore:
                 problem = reason
                 break
         # A marker alone binds nothing: the job that wrote it may have been refused afterwards.
-        if names - {MARKER_NAME} and newest is None and stored_marker not in (None, marker):
+        is_foreign = stored_marker and stored_marker.settings_hash != marker.settings_hash
+        if names - {MARKER_NAME} and newest is None and is_foreign:
             problem = "it is of another job"
         if problem:
             raise self._build_refusal(problem)
@@ -191,24 +199,12 @@ class BackupStore:
         logs = (read_file(path, _MAX_EVENT_LOG_BYTES) for path in paths)
         return b"".join(dict.fromkeys(line for log in logs for line in log.splitlines(True)))
 
-    def copy_preprocessing(self, source: Path, unhashed_files: Mapping[str, bytes]) -> None:
-        """Write unhashed_files and the hashed files of source, where the copy differs."""
-        stored = list_files(self.directory / PREPROCESSING_NAME)
-        for name, path in list_files(source).items():
-            if _HASH_NAME.fullmatch(name) and not self._has_hash(stored.get(name), name):
-                content = path.read_bytes()
-                if hash_content(content) == name:
-                    write_file(self.directory / PREPROCESSING_NAME / name, content)
-        for name, content in unhashed_files.items():
-            if not self._has_hash(stored.get(name), hash_content(content)):
-                write_file(self.directory / PREPROCESSING_NAME / name, content)
-
     def check_job_values(self, stored: BackupManifest, lineage: bytes) -> None:
         """Raise InputError if lineage lacks a value that the job file of stored excludes."""
         from exactring.datasets.lineage_revisions import find_removed_column  # loads NumPy
 
         values_hash = stored.record.values_hash
-        values = values_hash != EMPTY_HASH and self._read_hashed_file(values_hash)
+        values = values_hash != EMPTY_HASH and self.blobs.read_blob(values_hash)
         if values and (column := find_removed_column(values, lineage)) and self.is_intact(stored):
             raise self._build_refusal(_describe_missing_value(column))
 
@@ -233,18 +229,10 @@ class BackupStore:
             if problem and self._is_newest_intact(manifest, manifests):
                 raise self._build_refusal(problem)
 
-    def find_missing_preprocessing(self, record: CommitRecord, job: Job) -> str | None:
-        """Return the hash of a file that an export of job needs, and that is absent or damaged."""
-        from exactring.datasets.manifest import Manifest, list_preprocessing_files
-
-        stored = list_files(self.directory / PREPROCESSING_NAME)
-        hashes = [*job.list_bitmap_hashes(), *list_revision_files(record, job)]
-        if (dataset_hash := job.data.dataset_hash) is not None:
-            if not self._has_hash(stored.get(dataset_hash), dataset_hash):
-                return dataset_hash
-            content = read_file(stored[dataset_hash])
-            hashes += list_preprocessing_files(msgspec.json.decode(content, type=Manifest)).values()
-        return next((item for item in hashes if not self._has_hash(stored.get(item), item)), None)
+    def find_missing_blob(self, record: CommitRecord, job: Job) -> str | None:
+        """Return the hash of a blob that an export of job needs, and that is absent or damaged."""
+        hashes = list_referenced_blobs(record, job, self.blobs.read_blob)
+        return next(itertools.filterfalse(self.blobs.has_blob, hashes), None)
 
     def write_events(self, events: bytes) -> None:
         """Store one coordinator's event log, under the time of its first well-formed event."""
@@ -298,6 +286,7 @@ class BackupStore:
             if (step < first_step or step in other_steps) and step not in retained_steps:
                 with suppress(OSError):  # a worker of another user may own the directory
                     self.checkpoints.delete_step(step)
+        self._collect_blobs()
 
     def delete_abandoned_uploads(
         self,
@@ -349,6 +338,19 @@ class BackupStore:
                 self.checkpoints.delete_unindexed_uploads(
                     step, state_byte_count, owner.is_from_exited_process
                 )
+
+    def _collect_blobs(self) -> None:
+        """Delete none unless every manifest shows what it needs. A new one may be in flight."""
+        manifest_count, manifests = len(self._list_manifests()), list(self.read_manifests())
+        hashes: set[str] = set()
+        for record, job in ((item.record, item.job) for item in manifests):
+            if job.data.dataset_hash and not (
+                record.package_hash and self.blobs.has_blob(record.package_hash)
+            ):
+                return
+            hashes.update(list_referenced_blobs(record, job, self.blobs.read_blob))
+        if 0 < manifest_count <= len(manifests):
+            self.blobs.collect_garbage(hashes, MANIFEST_TIMEOUT_S)
 
     def _choose_kept_steps(self, steps: list[int]) -> list[int]:
         """Return the first of steps and the next intact ones; the first ones if too few are."""
@@ -416,14 +418,15 @@ class BackupStore:
 
         if expected.lineage_hash == record.lineage_hash:
             return None
-        first, second = (self._read_hashed_file(item.lineage_hash) for item in (expected, record))
+        first, second = map(self._read_lineage, (expected, record))
         return find_missing_column(first, second) if first and second is not None else None
 
-    def _read_hashed_file(self, file_hash: str | None) -> bytes | None:
-        if file_hash is None:
+    def _read_lineage(self, record: CommitRecord) -> bytes | None:
+        if record.lineage_hash is None:
             return None
-        content = read_file(self.directory / PREPROCESSING_NAME / file_hash, _MAX_LINEAGE_BYTES)
-        return content if hash_content(content) == file_hash else None
+        return (
+            b"" if record.lineage_hash == EMPTY_HASH else self.blobs.read_blob(record.lineage_hash)
+        )
 
     def _list_manifests(self) -> list[tuple[int, int, Path]]:
         """Return the step, the number within that step and the path of each, in order."""
@@ -444,10 +447,10 @@ class BackupStore:
             marker = msgspec.json.decode(read_file(path), type=_Marker)
         except DECODE_ERRORS:
             return None
-        if marker.format_version != BACKUP_FORMAT_VERSION:
+        if not 1 <= marker.format_version <= BACKUP_FORMAT_VERSION:
             raise InputError(
                 f"{path} has format_version {marker.format_version}; this release reads "
-                f"{BACKUP_FORMAT_VERSION}"
+                f"1 to {BACKUP_FORMAT_VERSION}"
             )
         return marker
 
@@ -475,11 +478,6 @@ class BackupStore:
         has_head = checkpoints[-1].manifest_hash in manifests
         return History(stored.record, stored.job, entries, manifests) if has_head else None
 
-    def _has_hash(self, path: Path | None, file_hash: str) -> bool:
-        return path is not None and self._checks.run_check(
-            path, file_hash, [path], lambda: path.is_file() and _hash_file(path) == file_hash
-        )
-
     def _get_ledger_path(self, record: CommitRecord) -> Path:
         return self.directory / _LEDGERS_NAME / f"step-{record.step:09d}-{record.chain_hash}.jsonl"
 
@@ -500,8 +498,3 @@ def _build_record(record: CommitRecord, archives: Collection[CheckpointId]) -> C
 
 def _hash_record(record: CommitRecord) -> str:
     return hashlib.sha256(msgspec.json.encode(describe_content(record))).hexdigest()
-
-
-def _hash_file(path: Path) -> str:
-    with path.open("rb") as file:
-        return hashlib.file_digest(file, "sha256").hexdigest()

@@ -24,6 +24,7 @@ from exactring.storage.commit_record import (
     Retention,
     continues_record,
     find_first_missing_step,
+    list_revision_blobs,
 )
 from exactring.storage.directories.blobs import (
     Blob,
@@ -58,6 +59,7 @@ class HistoryStore(HistoryReader):
     def __init__(self, directory: Path) -> None:
         super().__init__(directory)
         self._lock_path = directory / "history.lock"
+        self._collected_epoch = 0
 
     def open_for_writing(self) -> str:
         """Return the disk id. An empty or damaged history gets a new one: it has no vote."""
@@ -80,7 +82,7 @@ class HistoryStore(HistoryReader):
 
     def delete_run(self) -> None:
         """Delete the history and the chunks, and the directory unless it has the user's files."""
-        self.revision_files.delete_files()
+        self.blobs.delete_all()
         delete_matching_files(self._history_directory, _FILE_NAME_PATTERN)
         self.checkpoints.delete_other_steps(lambda _: False)
         directories = self._history_directory, self.checkpoints.directory, self.directory
@@ -257,6 +259,15 @@ class HistoryStore(HistoryReader):
             *(item.name for item in (state.job, state.ledger, state.marker) if item),
         }
         delete_matching_files(self._history_directory, _FILE_NAME_PATTERN, used_names)
+        # The records of one epoch name the same blobs. A later leader may be storing its own.
+        if (
+            record := state.record
+        ) and self._collected_epoch < record.epoch == state.promised_epoch:
+            with suppress(OSError):
+                self.blobs.collect_garbage(
+                    list_revision_blobs(record, self._read_job(state, record))
+                )
+            self._collected_epoch = record.epoch
 
 
 def _encode_blocks(entries: Iterable[LedgerEntry]) -> Iterator[bytes]:

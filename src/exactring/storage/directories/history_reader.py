@@ -9,6 +9,7 @@ import msgspec
 
 from exactring.job.hashes import hash_job
 from exactring.job.spec import Job, decode_job
+from exactring.storage.blob_store import BlobStore
 from exactring.storage.checkpoints.store import CheckpointStore
 from exactring.storage.commit_record import (
     CommitRecord,
@@ -21,7 +22,6 @@ from exactring.storage.directories.blobs import (
     read_block,
     read_blocks,
 )
-from exactring.storage.directories.revision_files import REVISION_FILES_NAME, RevisionFileStore
 from exactring.storage.directories.run_paths import HISTORY_DIRECTORY
 from exactring.storage.directories.state_file import HistoryState, StateFile
 from exactring.storage.ledger.entry import (
@@ -38,7 +38,6 @@ class HistoryDelta(msgspec.Struct, frozen=True):
     job: Job | None
     manifests: list[bytes]
     ledger: bytes  # one block of JSON Lines from the requested offset; it may go past the record
-    files: list[bytes] = []  # of record.file_hashes
 
 
 class HistoryReader:
@@ -46,7 +45,7 @@ class HistoryReader:
         self.directory = directory
         self.checkpoints = CheckpointStore(directory / "checkpoints")
         self._history_directory = directory / HISTORY_DIRECTORY
-        self.revision_files = RevisionFileStore(self._history_directory / REVISION_FILES_NAME)
+        self.blobs = BlobStore(self._history_directory / "revisions")
         self._state_file = StateFile(self._history_directory)
         self._unreadable_names: set[str] = set()  # of the blobs whose last read had a media error
 
@@ -94,7 +93,6 @@ class HistoryReader:
         ledger_offset: int,
         job_hash: str,
         manifest_hashes: Collection[str],
-        file_hashes: Collection[str] = (),
     ) -> HistoryDelta | None:
         """Return the published history without the parts that the arguments name, if any."""
         state = self._state_file.read_state()
@@ -105,8 +103,7 @@ class HistoryReader:
         with (self._history_directory / state.ledger.name).open("rb") as file:
             file.seek(ledger_offset)  # the receiver checks the chain instead of the checksum
             ledger = read_block(file, state.ledger.byte_count)
-        files = self.revision_files.read_record_files(record, file_hashes)
-        return HistoryDelta(record, job, list(manifests.values()), ledger, files)
+        return HistoryDelta(record, job, list(manifests.values()), ledger)
 
     def read_published_record(self) -> CommitRecord | None:
         try:

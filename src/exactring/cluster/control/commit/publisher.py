@@ -13,8 +13,8 @@ from exactring.cluster.consensus.quorum import (
     find_missing_writers,
     list_predecessors,
 )
+from exactring.cluster.control.commit.blob_transfer import build_store_request
 from exactring.cluster.control.commit.discovery import Head
-from exactring.cluster.control.commit.file_transfer import build_store_request
 from exactring.cluster.control.commit.proposal_stall import ProposalStall
 from exactring.cluster.control.commit.voters import SlowVoters, choose_voters, list_zone_members
 from exactring.cluster.control.context import Context
@@ -22,6 +22,7 @@ from exactring.cluster.control.copies.pinned_saves import PinnedSaves
 from exactring.cluster.control.events import Record
 from exactring.cluster.control.memory_checks import ValueChecksum, check_entry
 from exactring.cluster.control.roster import Machine, Roster
+from exactring.cluster.run_blobs import add_input_hashes
 from exactring.cluster.settings import Origin
 from exactring.errors import CorruptionError, MismatchError
 from exactring.job.hashes import hash_job
@@ -34,7 +35,7 @@ from exactring.storage.commit_record import (
     MachineId,
     Membership,
     find_first_missing_step,
-    hash_content,
+    list_revision_blobs,
 )
 from exactring.storage.ledger.entry import LedgerEntry
 
@@ -217,7 +218,7 @@ class Publisher:
         if self._proposal and self._is_stored(history.record, recipients):
             self.check_record()
             self.recording, self._proposal = history, None
-            self._context.actions.append(Record(history, self._context.revision_files))
+            self._context.actions.append(Record(history))
         elif self._proposal and not self.missing_machines:
             self._stall.check_progress(history.record, recipients)
 
@@ -298,7 +299,8 @@ class Publisher:
             request = protocol.MarkPublished(self.published.record.order, self._frees_checkpoints)
             self._roster.request(machine, request)
         elif proposal and not _has_stored(machine, proposal.record):
-            if file_request := build_store_request(state, self._context.revision_files):
+            hashes = list_revision_blobs(proposal.record, proposal.job)
+            if file_request := build_store_request(state, hashes):
                 self._roster.request(machine, file_request)
                 return
             stored = state.record if state.is_history_readable else None
@@ -332,8 +334,6 @@ class Publisher:
             is_first=True,
             settings_hash=self._context.run.hash_settings(),
             job_hashes=(self.job_hash,),
-            lineage_hash=hash_content(self._context.run.lineage),
-            values_hash=hash_content(self._context.run.excluded_values),
             is_resumed=bool(ledger := self._context.run.expected_ledger),
             resumed_step=ledger[-1].step if ledger else None,
             step=entry.step,
@@ -342,7 +342,7 @@ class Publisher:
             recent_saves=(checkpoint,),
         )
         self.check_job()
-        return History(record, job, [], {})
+        return History(add_input_hashes(record, self._context.run), job, [], {})
 
     @functools.cached_property
     def _origin_archives(self) -> dict[CheckpointId, bytes | None]:

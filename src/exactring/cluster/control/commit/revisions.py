@@ -7,47 +7,62 @@ from msgspec import UNSET, msgpack
 from msgspec.structs import replace
 
 from exactring.cluster.control.context import Context
+from exactring.cluster.control.events import BlobsLoaded, StoreBlob
+from exactring.cluster.run_blobs import add_package_and_paths, replace_lineage
 from exactring.datasets.lineage_revisions import find_removed_column, merge_lineages
 from exactring.errors import InputError, MismatchError
 from exactring.job.hashes import hash_job
 from exactring.job.revision import describe_refusal, find_revision_problem
 from exactring.job.spec import Job
-from exactring.storage.commit_record import EMPTY_HASH, History, hash_content, list_revision_files
+from exactring.storage.commit_record import (
+    EMPTY_HASH,
+    CommitRecord,
+    History,
+    hash_content,
+    list_revision_blobs,
+)
 from exactring.storage.ledger.entry import LedgerEntry, hash_job_input
 
 _exclusion_hashes: dict[str, str] = {}  # by the hash of the packed form
 
 
-def choose_revision(
-    context: Context, stored: History | None, files: Mapping[str, bytes]
-) -> History | None:
+def add_converted_hashes(context: Context, stored: History) -> History:
+    """Complete a record of an earlier release from the files that its coordinator has stored."""
+    record, converted = stored.record, context.term.converted_record
+    if converted and record.lineage_hash is None:
+        record = replace(record, lineage_hash=converted.lineage_hash)
+    if converted and record.package_hash is None:
+        package_hash, sidecar_hashes = converted.package_hash, converted.sidecar_hashes
+        record = replace(record, package_hash=package_hash, sidecar_hashes=sidecar_hashes)
+    return replace(stored, record=record)
+
+
+def choose_revision(context: Context, stored: History | None, blobs: BlobsLoaded) -> History | None:
     """Return stored with the revision that this term trains, and make context agree with it.
 
-    files has all revision files that could be found, by hash. Raises InputError for a refused
-    job, and MismatchError for a ledger that is not that of its job.
+    blobs has those of stored that could be found. Raises InputError for a refused job, and
+    MismatchError for a ledger that is not that of its job.
     """
-    run, files, history = context.run, dict(files), stored
+    run = context.run
     if run.replay_id is None:
         _check_ledger(run.job, run.expected_ledger, "the bundle or backup")
     if stored is None:
-        hashes = [hash_content(item) for item in (run.lineage, run.excluded_values) if item]
-        hashes += list_revision_files(None, run.job)
+        return None
+    _check_ledger(stored.job, stored.entries, "the run")
+    if problem := _find_problem(context, stored, blobs.documents):
+        if not _may_keep_stored_revision(context, stored):
+            raise InputError(describe_refusal(problem))
+        _adopt_stored_job(context, stored)
+        history = stored
     else:
-        _check_ledger(stored.job, stored.entries, "the run")
-        if problem := _find_problem(context, stored, files):
-            if not _may_keep_stored_revision(context, stored):
-                raise InputError(describe_refusal(problem))
-            _adopt_stored_job(context, stored)
-            history = stored
-        else:
-            history = _apply_edit(context, stored)
-        _check_common_steps(context.run.expected_ledger, stored)
-        history = _update_lineage(context, history, files)
-        hashes = list_revision_files(history.record, history.job)
-    if missing := [file_hash for file_hash in hashes if file_hash not in files]:
-        raise InputError(describe_refusal(_describe_missing_file(missing[0])))
-    context.revision_files = {file_hash: files[file_hash] for file_hash in hashes}
-    return history
+        history = _apply_edit(context, stored)
+    _check_common_steps(context.run.expected_ledger, stored)
+    record = add_package_and_paths(_update_lineage(context, history.record, blobs.documents), run)
+    # The blobs that only the new revision names are the coordinator's own inputs.
+    lost_hashes = set(list_revision_blobs(stored.record, stored.job)) - blobs.intact_hashes
+    for blob_hash in sorted(lost_hashes.intersection(list_revision_blobs(record, history.job))):
+        raise InputError(describe_refusal(_describe_missing_file(record, blob_hash)))
+    return replace(history, record=record)
 
 
 def _find_problem(context: Context, stored: History, files: Mapping[str, bytes]) -> str | None:
@@ -61,12 +76,17 @@ def _find_problem(context: Context, stored: History, files: Mapping[str, bytes])
     if record.values_hash in (EMPTY_HASH, hash_content(run.excluded_values)):
         return None
     if record.values_hash not in files:
-        return _describe_missing_file(record.values_hash)
+        return _describe_missing_file(record, record.values_hash)
     column = find_removed_column(files[record.values_hash], run.lineage)
     return None if column is None else f"an excluded value or range of {column=} was removed"
 
 
-def _describe_missing_file(file_hash: str) -> str:
+def _describe_missing_file(record: CommitRecord, file_hash: str) -> str:
+    if file_hash in (record.package_hash, *record.sidecar_hashes):
+        return (
+            f"no machine has the file {file_hash} of the run's package; start the coordinator "
+            f"with the dataset whose package_hash is {record.package_hash}"
+        )
     return (
         f"no machine has the file {file_hash} of the run's exclusions; "
         "start the coordinator with the job file of the last edit"
@@ -111,23 +131,22 @@ def _apply_edit(context: Context, stored: History) -> History:
     return replace(stored, record=record, job=run.job)
 
 
-def _update_lineage(context: Context, history: History, files: dict[str, bytes]) -> History:
-    """Add the given lineage to the stored one, and the result to files."""
-    record, lineage = history.record, context.run.lineage
-    if record.lineage_hash is None:
-        lineage = merge_lineages(context.term.unhashed_lineage, lineage)
-    elif record.lineage_hash not in files:  # every copy is lost, so the given one replaces it
+def _update_lineage(
+    context: Context, record: CommitRecord, files: Mapping[str, bytes]
+) -> CommitRecord:
+    """Add the given lineage to the stored one."""
+    lineage, stored_hash = context.run.lineage, record.lineage_hash or EMPTY_HASH
+    stored = b"" if stored_hash == EMPTY_HASH else files.get(stored_hash)
+    if stored is None:  # every copy is lost, so the given one replaces it
         values = files.get(record.values_hash)
         if values and find_removed_column(values, lineage):
-            return history
-    elif files[record.lineage_hash] != lineage:
-        lineage = merge_lineages(files[record.lineage_hash], lineage)
-    if (lineage_hash := hash_content(lineage)) == record.lineage_hash:
-        return history
-    files[lineage_hash] = lineage
-    if record.lineage_hash or lineage != context.term.unhashed_lineage:
-        record = replace(record, exported_step=None)
-    return replace(history, record=replace(record, lineage_hash=lineage_hash))
+            return record
+    elif stored != lineage:
+        lineage = merge_lineages(stored, lineage)
+    if lineage == stored:
+        return replace(record, lineage_hash=stored_hash)
+    context.actions.append(StoreBlob(lineage))
+    return replace(replace_lineage(record, lineage), exported_step=None)
 
 
 def _find_foreign_step(job: Job, entries: Sequence[LedgerEntry]) -> int | None:

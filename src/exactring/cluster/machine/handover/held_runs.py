@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from exactring.cluster.network.handover_messages import PeerListing, RunKey, RunListing
 from exactring.cluster.replica import Replica
-from exactring.storage.commit_record import History
+from exactring.storage.commit_record import History, list_revision_blobs
 from exactring.storage.directories.blobs import DamagedHistoryError
 from exactring.storage.directories.machine_record import read_run_entry
 from exactring.storage.directories.run_paths import list_run_directories
@@ -102,8 +102,9 @@ def read_retired_disk_ids(path: Path) -> tuple[str, ...]:
 
 
 def list_intact_files(store: Replica, history: History) -> list[str]:
-    """Return the hashes of the manifests and revision files of history that store can read."""
-    return [*history.manifests, *filter(store.revision_files.find_file, history.record.file_hashes)]
+    """Return the hashes of the manifests and blobs of history that store can read."""
+    blob_hashes = set(list_revision_blobs(history.record, history.job))
+    return [*history.manifests, *blob_hashes.intersection(store.blobs.list_intact_hashes())]
 
 
 def summarize_run(path: Path) -> RunListing:

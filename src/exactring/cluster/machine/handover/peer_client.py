@@ -2,10 +2,11 @@
 
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import closing, contextmanager
-from typing import NamedTuple, TypeVar
+from typing import TypeVar
 
 import msgspec
 
+from exactring.cluster.network.blob_transfer import send_blobs
 from exactring.cluster.network.chunk_transfer import send_chunks, send_request
 from exactring.cluster.network.fragments import append_checksum, remove_checksum
 from exactring.cluster.network.handover_messages import (
@@ -20,7 +21,8 @@ from exactring.cluster.network.handover_messages import (
     RunKey,
 )
 from exactring.cluster.protocol import Peer
-from exactring.storage.commit_record import History
+from exactring.storage.blob_store import BlobStore
+from exactring.storage.commit_record import Hash, History
 from exactring.system.decoding import DECODE_ERRORS
 from exactring.transport.connection import Connection
 from exactring.transport.endpoint import TlsContexts, open_request_connection
@@ -28,11 +30,6 @@ from exactring.transport.endpoint import TlsContexts, open_request_connection
 REPLY_TIMEOUT_FACTOR = 2  # failure timeouts; a reply may wait for an fsync
 
 Value = TypeVar("Value")
-
-
-class HistoryWithFiles(NamedTuple):
-    history: History
-    files: list[bytes]  # of history.record.file_hashes
 
 
 def send_value(connection: Connection, value: object) -> None:
@@ -70,12 +67,13 @@ class PeerClient:
             return receive_value(connection, set[ChunkKey])
 
     def offer_history(
-        self, offer: HistoryOffer, read_history: Callable[[], HistoryWithFiles]
+        self, offer: HistoryOffer, read_history: Callable[[], History], blobs: BlobStore
     ) -> bool:
         """Return whether the peer has the offered history, or a later one, afterwards."""
         with self._open_request(offer) as connection:
             if receive_value(connection, bool):
                 send_value(connection, read_history())
+                send_blobs(connection, blobs, receive_value(connection, list[Hash]))
             return receive_value(connection, bool)
 
     @contextmanager

@@ -16,11 +16,11 @@ from exactring.cluster.machine.handover.held_runs import (
     summarize_run,
 )
 from exactring.cluster.machine.handover.peer_client import (
-    HistoryWithFiles,
     receive_value,
     send_value,
 )
 from exactring.cluster.machine.peer_registry import read_peers
+from exactring.cluster.network.blob_transfer import receive_blobs
 from exactring.cluster.network.chunk_transfer import receive_chunks
 from exactring.cluster.network.handover_messages import (
     ChunkOffer,
@@ -34,7 +34,7 @@ from exactring.cluster.network.handover_messages import (
 from exactring.cluster.replica import Replica
 from exactring.job.hashes import hash_job
 from exactring.storage.checkpoints.chunk_file import ChunkState
-from exactring.storage.commit_record import History
+from exactring.storage.commit_record import History, list_revision_blobs
 from exactring.storage.directories.history_reader import HistoryDelta
 from exactring.storage.directories.machine_record import read_machine_record
 from exactring.storage.directories.run_paths import RUNS_DIRECTORY, format_run_name
@@ -121,9 +121,13 @@ class CopyReceiver:
         store = Replica(path)
         is_needed = not _has_intact_history(store, offer)
         send_value(connection, is_needed)
-        history, files = receive_value(connection, HistoryWithFiles) if is_needed else (None, [])
+        if history := receive_value(connection, History) if is_needed else None:
+            offered = offer.file_hashes.intersection(
+                list_revision_blobs(history.record, history.job)
+            )
+            send_value(connection, hashes := sorted(offered - {*store.blobs.list_intact_hashes()}))
+            receive_blobs(connection, store.blobs, hashes)
         with self._history_lock:
-            store.revision_files.store_files(files)
             if path != self._directory:
                 store.store_promise(*offer.promise)
                 is_newer = history and summarize_run(path).stored_order < history.record.order
@@ -161,7 +165,8 @@ def _has_intact_history(store: Replica, offer: HistoryOffer) -> bool:
     history = store.read_history(is_published=False, is_head_only=True)  # verifies the checksums
     if history is None or history.record.order < offer.order:
         return False
-    required = {*history.record.file_hashes, *(c.manifest_hash for c in history.record.checkpoints)}
+    required = {item.manifest_hash for item in history.record.checkpoints}
+    required.update(list_revision_blobs(history.record, history.job))
     return (required & offer.file_hashes).issubset(list_intact_files(store, history))
 
 

@@ -14,10 +14,10 @@ from exactring.cluster.machine.handover.held_runs import (
     read_retired_disk_ids,
     summarize_run,
 )
-from exactring.cluster.machine.handover.peer_client import HistoryWithFiles, PeerClient
+from exactring.cluster.machine.handover.peer_client import PeerClient
 from exactring.cluster.network.handover_messages import HistoryOffer, RunKey, RunListing
 from exactring.cluster.replica import Replica
-from exactring.storage.commit_record import MachineId, VoteTransfer
+from exactring.storage.commit_record import History, MachineId, VoteTransfer
 from exactring.storage.directories.blobs import DamagedHistoryError
 from exactring.system.locks import wait_for_lock
 
@@ -35,17 +35,17 @@ def offer_history(path: Path, run: RunKey, client: PeerClient, is_published: boo
     """Return whether the peer then has path's published or stored history, or a later one."""
     store, own = Replica(path), summarize_run(path)
 
-    def read_history() -> HistoryWithFiles:
+    def read_history() -> History:
         if (history := store.read_history(is_published=is_published)) is None:
             raise DamagedHistoryError(f"the history in {path} is damaged")
-        return HistoryWithFiles(history, store.revision_files.read_record_files(history.record))
+        return history
 
     disk_id = client.peer.machine.disk_id
     order = own.published_order if is_published else own.stored_order
     head = store.read_history(is_published=is_published, is_head_only=True)
     hashes = frozenset(list_intact_files(store, head) if head else ())
     offer = HistoryOffer(disk_id, run, order, is_published, own.promise, own.vote_transfers, hashes)
-    return client.offer_history(offer, read_history)
+    return client.offer_history(offer, read_history, store.blobs)
 
 
 class VoteSender:

@@ -94,8 +94,8 @@ def _perform_request(
             store.mark_published(order, frees_checkpoints)
         case protocol.StoreFilePart():
             store.store_file_part(request)
-        case protocol.ReadFilePart():
-            return store.revision_files.read_part(request)
+        case protocol.ReadFilePart(file_hash, part_index):
+            return protocol.FilePart(store.blobs.read_part(file_hash, part_index) or b"")
         case protocol.ReadHistory():
             history = store.read_history(is_published=False, is_head_only=True)
             if history is None:

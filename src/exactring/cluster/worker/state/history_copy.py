@@ -7,7 +7,8 @@ from contextlib import closing
 import msgspec
 
 from exactring.cluster import protocol
-from exactring.cluster.network.chunk_transfer import HistoryRequest, send_request
+from exactring.cluster.network.blob_transfer import receive_blobs
+from exactring.cluster.network.chunk_transfer import BlobRequest, HistoryRequest, send_request
 from exactring.cluster.network.fragments import append_checksum, remove_checksum
 from exactring.cluster.worker.resources import Resources, Send
 from exactring.storage.directories.blobs import DamagedHistoryError
@@ -30,12 +31,12 @@ def copy_history(resources: Resources, request: protocol.CopyHistory, send: Send
         job_hash = record.job_hashes[-1] if record else ""
         # An abandoned record can leave entries that the published ledger does not continue.
         for offset in dict.fromkeys((store.read_ledger_size() if record else 0, 0)):
-            peer_request = HistoryRequest(
-                offset, job_hash, state.manifest_hashes, state.file_hashes
-            )
+            peer_request = HistoryRequest(offset, job_hash, state.manifest_hashes)
             delta = _fetch_delta(resources, request.source, peer_request)
             if delta is None:
                 break
+            if hashes := sorted(set(delta.record.file_hashes).difference(state.file_hashes)):
+                _fetch_blobs(resources, request.source, hashes)
             later_blocks = _fetch_later_blocks(resources, request.source, delta, offset)
             # The leader's requests wait for the history's lock meanwhile, but not for a stuck disk.
             record_progress = resources.watchdog.restart_timers
@@ -51,7 +52,7 @@ def copy_history(resources: Resources, request: protocol.CopyHistory, send: Send
 def serve_history(resources: Resources, connection: Connection, request: HistoryRequest) -> None:
     try:
         delta = resources.history.read_delta(
-            request.ledger_offset, request.job_hash, request.manifest_hashes, request.file_hashes
+            request.ledger_offset, request.job_hash, request.manifest_hashes
         )
     except DamagedHistoryError:  # or a commit has just replaced a file
         delta = None
@@ -65,12 +66,19 @@ def _fetch_later_blocks(
     offset, record = first_offset + len(first.ledger), first.record
     manifest_hashes = tuple(item.manifest_hash for item in record.checkpoints)
     while True:
-        request = HistoryRequest(offset, record.job_hashes[-1], manifest_hashes, record.file_hashes)
+        request = HistoryRequest(offset, record.job_hashes[-1], manifest_hashes)
         delta = _fetch_delta(resources, source, request)
         if delta is None or not delta.ledger:
             return
         yield delta.ledger
         offset += len(delta.ledger)
+
+
+def _fetch_blobs(resources: Resources, source: tuple[str, int], hashes: list[str]) -> None:
+    connection = open_request_connection(*source, resources.tls, resources.failure_timeout_s)
+    with closing(connection):
+        send_request(connection, BlobRequest(hashes))
+        receive_blobs(connection, resources.history.blobs, hashes)
 
 
 def _fetch_delta(

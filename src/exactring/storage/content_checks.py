@@ -1,4 +1,4 @@
-"""Checking the files of a backup by content, once for each version of them."""
+"""Checking stored files by content, once for each version of them."""
 
 from collections.abc import Callable, Hashable, Iterable
 from pathlib import Path
@@ -17,7 +17,7 @@ class ContentChecks:
     ) -> bool:
         """Return check(), which reads paths and compares subject's content with expected."""
         try:
-            version = expected, [(path.name, _read_version(path)) for path in paths]
+            version = expected, [(path.name, read_file_version(path)) for path in paths]
             if self._passed.get(subject) != version and not check():
                 return False
         except FileNotFoundError:
@@ -29,7 +29,7 @@ class ContentChecks:
         self._passed.pop(subject, None)
 
 
-def _read_version(path: Path) -> object:
+def read_file_version(path: Path) -> object:
     if isinstance(path, S3Path):
         return path.stat()
     status = path.stat()

@@ -1,0 +1,98 @@
+"""The blobs that a run's record names, from its coordinators, directories or backup."""
+
+from collections.abc import Iterator
+from contextlib import suppress
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from exactring.cluster.run_reader import RunReader
+from exactring.datasets.package import (
+    PACKAGE_NAME,
+    Package,
+    decode_package,
+    encode_package,
+    read_dataset_package,
+)
+from exactring.datasets.record_set_files import get_bitmap_name, get_exclusion_list_name
+from exactring.datasets.stored_lineage import LINEAGE_NAME
+from exactring.errors import ExactringError, MismatchError
+from exactring.job.spec import Job, JobPaths
+from exactring.object_store import parse_path
+from exactring.storage.blob_store import Copy, read_parts, read_verified, write_verified
+from exactring.storage.commit_record import EMPTY_HASH, CommitRecord
+from exactring.storage.stored_paths import decode_paths
+
+
+class RunFiles:
+    """The last copy of each is that of dataset, which by default is where the run last found it.
+
+    The methods raise MismatchError for a blob without an intact copy.
+    """
+
+    def __init__(
+        self, reader: RunReader, record: CommitRecord, dataset: Path | None = None
+    ) -> None:
+        self._reader, self._record = reader, record
+        self.dataset = dataset or (parse_path(path) if (path := record.dataset_path) else None)
+
+    def read_paths(self) -> JobPaths:
+        """They are only hints, so lost ones are no error."""
+        blob_hash = self._record.paths_hash
+        content = blob_hash and read_verified(blob_hash, self._reader.list_blob_copies(blob_hash))
+        return replace(decode_paths(content or b""), dataset=self.dataset)
+
+    def read_lineage(self) -> bytes:
+        blob_hash = self._record.lineage_hash or EMPTY_HASH
+        return b"" if blob_hash == EMPTY_HASH else self.read_file(LINEAGE_NAME, blob_hash)
+
+    def read_package(self) -> Package:
+        return decode_package(self.read_file(PACKAGE_NAME, self._require_package_hash()))
+
+    def read_file(self, name: str, blob_hash: str) -> bytes:
+        if (content := read_verified(blob_hash, self._list_copies(name, blob_hash))) is None:
+            raise _build_missing_error(f"{name}, file {blob_hash},")
+        return content
+
+    def copy_package(self, directory: Path) -> None:
+        files = self.read_package().files | {PACKAGE_NAME: self._require_package_hash()}
+        self._copy_files(files, directory)
+
+    def copy_bitmaps(self, job: Job, directory: Path) -> None:
+        self._copy_files(
+            {get_bitmap_name(item): item for item in job.list_bitmap_hashes()}, directory
+        )
+
+    def copy_exclusion_lists(self, directory: Path) -> None:
+        hashes = self._record.exclusion_hashes
+        self._copy_files({get_exclusion_list_name(item): item for item in hashes}, directory)
+
+    def _copy_files(self, files: dict[str, str], directory: Path) -> None:
+        for name, blob_hash in files.items():
+            if not write_verified(blob_hash, self._list_copies(name, blob_hash), directory / name):
+                raise _build_missing_error(f"{name}, file {blob_hash},")
+
+    def _require_package_hash(self) -> str:
+        if self._record.package_hash is None:
+            raise _build_missing_error("preprocessing")
+        return self._record.package_hash
+
+    def _list_copies(self, name: str, blob_hash: str) -> list[Copy]:
+        return [*self._reader.list_blob_copies(blob_hash), self._read_dataset_file(name)]
+
+    def _read_dataset_file(self, name: str) -> Iterator[bytes]:
+        """The dataset may be gone, or on another host, so its errors are not reported."""
+        with suppress(OSError, ExactringError):
+            if (dataset := self.dataset) is None:
+                return
+            if name == PACKAGE_NAME:
+                yield encode_package(read_dataset_package(dataset))
+            else:
+                yield from read_parts(dataset / name)
+
+
+def _build_missing_error(subject: str) -> MismatchError:
+    return MismatchError(
+        f"the run's {subject} is missing or damaged; running the job again copies it from the "
+        "dataset or the machines"
+    )
