@@ -15,6 +15,7 @@ from exactring.audit.verify import verify_bundle
 from exactring.errors import ExactringError, InputError
 from exactring.job.layout import Layout
 from exactring.object_store import StoreUnavailableError, operations, parse_path
+from exactring.object_store.client import MAX_ATTEMPT_COUNT
 from exactring.saved_state.bundle import Bundle
 from exactring.storage.backups.shards import read_file
 from exactring.storage.checkpoints.model_file import MODEL_FILE_NAME, ModelFile
@@ -316,3 +317,20 @@ def test_the_ca_bundle_variable_is_used(server, monkeypatch, tmp_path):
     monkeypatch.setattr("botocore.retries.standard.ExponentialBackoff.delay_amount", lambda *_: 0)
     with pytest.raises(StoreUnavailableError, match="No such file"):
         parse_path(f"{URL}/ready").read_bytes()
+
+
+@pytest.mark.parametrize("fault", [(500, "InternalError"), (503, "SlowDown")])
+def test_every_request_gets_all_its_attempts(server, monkeypatch, fault):
+    monkeypatch.setattr("botocore.retries.standard.ExponentialBackoff.delay_amount", lambda *_: 0)
+    server.write_object("retried", b"content")
+    version = operations.read_version(operations.ObjectName(BUCKET, "retried"))
+    server.reset_faults()
+    server.inject_fault = lambda item: (
+        fault if server.requests.count(item) % MAX_ATTEMPT_COUNT else None
+    )
+    assert [operations.read_range(version, 0, 7) for _ in range(40)] == [b"content"] * 40
+    server.reset_faults()
+    server.inject_fault = lambda _: fault
+    with pytest.raises(StoreUnavailableError):
+        operations.read_range(version, 0, 7)
+    assert [item.key for item in server.requests].count("retried") == MAX_ATTEMPT_COUNT

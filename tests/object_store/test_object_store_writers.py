@@ -123,3 +123,22 @@ def test_exclusive_file_is_written_once(server):
     assert results == [path.read_bytes()]
     with pytest.raises(InputError, match="exists"):
         write_content(b"3")
+
+
+def test_exclusive_upload_keeps_its_condition_after_a_conflict(server):
+    path = parse_path(f"s3://{BUCKET}/conflict.toml")
+
+    def commit_other_write(request):
+        if request.kind == "PUT" and server.requests.count(request) == 1:
+            return 409, "ConditionalRequestConflict"
+        if request.kind == "PUT":
+            server.write_object(request.key, b"other")
+        return None
+
+    server.inject_fault = commit_other_write
+    with (
+        pytest.raises(InputError, match="exists"),
+        write_output_file(path, is_exclusive=True) as file,
+    ):
+        file.write(b"own")
+    assert path.read_bytes() == b"other"

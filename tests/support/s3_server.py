@@ -143,7 +143,9 @@ class S3Server:
         return self.inject_fault(request)
 
     def count_read_bytes(self, file_name):
-        return sum(item.byte_count for item in self.requests if item.key.endswith(file_name))
+        """A request for one byte is a probe of the store, and no download."""
+        counts = (item.byte_count for item in self.requests if item.key.endswith(file_name))
+        return sum(count for count in counts if count > 1)
 
     def configure_clients(self, monkeypatch):
         """Direct this process and its children to the proxy, and remove all faults."""

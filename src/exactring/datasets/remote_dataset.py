@@ -1,5 +1,6 @@
 """Reading pages of a dataset straight from an object store, with ranged requests."""
 
+from contextlib import suppress
 from pathlib import Path
 
 import numpy as np
@@ -13,7 +14,7 @@ from exactring.job.arrays import Batch, Bytes, Int64Array
 from exactring.kernels.task_queue import NO_THREAD_STATE
 from exactring.object_store import S3Path
 from exactring.object_store.client import READ_LIMITS, RequestLimits
-from exactring.object_store.operations import ObjectVersion, read_version
+from exactring.object_store.operations import ObjectVersion, check_readable, read_version
 from exactring.system.background import ThreadExecutor
 
 _MAX_GAP_BYTES = 256 << 10  # reading through a smaller gap is cheaper than another request
@@ -104,5 +105,7 @@ def read_records_version(directory: Path, limits: RequestLimits) -> ObjectVersio
     assert isinstance(directory, S3Path)
     for name in (RECORDS_NAME, PARTS_NAME):
         if version := read_version((directory / name).object_name, limits):
-            return version
+            with suppress(FileNotFoundError):
+                check_readable(version, limits)
+                return version
     raise InputError(f"cannot read dataset file: {directory / RECORDS_NAME} does not exist")

@@ -4,6 +4,7 @@ The standard AWS_* variables and ~/.aws configure it. boto3 is imported at the f
 """
 
 import errno
+import functools
 import os
 import re
 import threading
@@ -148,7 +149,7 @@ def _translate_response(url: str, error: Any) -> Exception:
     # The response to HEAD has no body. Any other 404 without an S3 error code is a gateway's.
     if (is_read and code == "NoSuchKey") or (error.operation_name, code) == ("HeadObject", "404"):
         return build_missing_error(url)
-    if http_status == 412 or code == "ConditionalRequestConflict":
+    if http_status == 412:
         return PreconditionError(url)
     message = f"a request for {url} failed: {error}"
     if http_status == 501 or code == "NotImplemented":
@@ -204,6 +205,24 @@ def _reject_gateway_redirect(operation_model: Any, response_dict: dict[str, Any]
         raise ResponseParserError(f"a redirect with status {http_status} names no region")
 
 
+def _choose_retry_delay_s(attempt_count: int, **event: Any) -> float | None:
+    """Retry where botocore does not: beyond its quota, and after a conflict of two writes.
+
+    A client's requests share the quota, so a few failures would leave the others no retry. S3
+    answers ConditionalRequestConflict while another write is under way, and expects a repetition.
+    """
+    from botocore.retries import standard
+
+    context = standard.RetryEventAdapter().create_retry_context(**event)
+    is_conflict = context.get_error_code() == "ConditionalRequestConflict"
+    is_retryable = is_conflict or standard.StandardRetryConditions(attempt_count).is_retryable(
+        context
+    )
+    if is_retryable and context.attempt_number < attempt_count:
+        return float(standard.ExponentialBackoff().delay_amount(context))
+    return None
+
+
 def _create_client(limits: RequestLimits) -> Any:
     import boto3
     from botocore import UNSIGNED
@@ -213,6 +232,8 @@ def _create_client(limits: RequestLimits) -> Any:
     session.events.register("before-parse.s3", _reject_cut_response)
     session.events.register("before-parse.s3", _reject_gateway_page)
     session.events.register("before-parse.s3", _reject_gateway_redirect)
+    choose_delay_s = functools.partial(_choose_retry_delay_s, limits.attempt_count)
+    session.events.register_last("needs-retry.s3", choose_delay_s)
     config = Config(
         connect_timeout=limits.connect_timeout_s,
         read_timeout=limits.read_timeout_s,

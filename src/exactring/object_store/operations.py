@@ -69,6 +69,16 @@ def read_version(name: ObjectName, limits: RequestLimits = READ_LIMITS) -> Objec
     return _confirm_version(name, response)
 
 
+def check_readable(version: ObjectVersion, limits: RequestLimits) -> None:
+    """Read one byte. HEAD succeeds for an archived object, and without the key that decrypts it."""
+    name = version.name
+    if version.st_size > 0:
+        with open_client(str(name), limits) as client:
+            response = client.get_object(Bucket=name.bucket, Key=name.key, Range="bytes=0-0")
+            with response["Body"]:
+                response["Body"].read(1)
+
+
 def _may_be_gateway_page(response: dict[str, Any]) -> bool:
     """A gateway may answer every request with status 200 and a maintenance page."""
     is_html = str(response.get("ContentType", "")).startswith("text/html")
