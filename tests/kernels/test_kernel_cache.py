@@ -7,6 +7,8 @@ import sys
 
 import pytest
 
+from exactring.errors import InputError
+from exactring.kernels.jit import find_cache_root
 from tests.support.commands import run_command, write_job_file
 
 SCRIPT = """
@@ -113,3 +115,12 @@ def test_after_compile_no_process_of_a_cluster_starts_a_compiler(tmp_path, monke
     job = write_job_file(tmp_path / "job.toml")
     run_command("train", job, "--run-dir", tmp_path / "run", "--workers", 3, "--threads", 2)
     assert set((tmp_path / "trace").read_text().splitlines()) == {"started"}
+
+
+def test_a_read_only_root_names_the_cache_variable(tmp_path, monkeypatch):
+    (tmp_path / "file").touch()
+    monkeypatch.delenv("EXACTRING_CACHE_DIR", raising=False)
+    monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path / "file"))
+    monkeypatch.setattr("tempfile.tempdir", str(tmp_path / "file"))
+    with pytest.raises(InputError, match="EXACTRING_CACHE_DIR"):
+        find_cache_root.__wrapped__()

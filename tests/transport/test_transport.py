@@ -1,7 +1,9 @@
 import contextlib
 import socket
 import ssl
+import sys
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -15,6 +17,7 @@ from exactring.transport.endpoint import (
     open_link,
     open_request_connection,
 )
+from exactring.transport.sockets import LISTEN_BACKLOG, create_listener
 from tests.support.waiting import wait_until
 
 HOST = "127.0.0.1"
@@ -118,3 +121,11 @@ def test_links_of_other_generations_and_runs_are_not_adopted(endpoint):
         [connection] = wait_until(lambda: adopted)
         with contextlib.closing(connection):
             assert connection.receive_frame(7) == b"current"
+
+
+def test_the_backlog_does_not_depend_on_the_build_of_python(monkeypatch):
+    monkeypatch.setattr(socket, "SOMAXCONN", 16)
+    with create_listener("127.0.0.1", 0) as listener:
+        info = listener.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 32)
+    backlog = int.from_bytes(info[28:], sys.byteorder)  # tcpi_sacked of a listener
+    assert backlog == min(int(Path("/proc/sys/net/core/somaxconn").read_text()), LISTEN_BACKLOG)

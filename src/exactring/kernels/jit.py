@@ -21,6 +21,7 @@ import llvmlite
 import numba
 from numba.core import registry, typeinfer
 
+from exactring.errors import InputError
 from exactring.kernels.kernel_file import KernelFile
 from exactring.system.locks import wait_for_lock
 
@@ -144,6 +145,11 @@ def find_cache_root() -> Path:
     root = Path(os.environ.get("EXACTRING_CACHE_DIR") or Path(user_cache, "exactring"))
     try:
         root.mkdir(mode=0o700, parents=True, exist_ok=True)
-    except OSError:  # a service account without a home directory compiles at each start
-        return Path(tempfile.mkdtemp(prefix="exactring-cache-"))
+    except OSError as error:  # a service account without a home directory compiles at each start
+        with suppress(OSError):
+            return Path(tempfile.mkdtemp(prefix="exactring-cache-"))
+        raise InputError(
+            f"cannot create the kernel cache {root} ({error.strerror}) or a temporary directory; "
+            "set EXACTRING_CACHE_DIR to a writable directory, or to one that `compile` has filled"
+        ) from error
     return root

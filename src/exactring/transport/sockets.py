@@ -10,6 +10,8 @@ import socket
 import struct
 from typing import NamedTuple, Protocol
 
+# The kernel lowers it to net.core.somaxconn. socket.SOMAXCONN is only 128 in some builds of Python.
+LISTEN_BACKLOG = 65_535
 _NETLINK_SOCK_DIAG = 4
 _SOCK_DIAG_BY_FAMILY = 20
 _NLM_F_REQUEST = 1
@@ -55,7 +57,7 @@ def create_listener(host: str, port: int) -> socket.socket:
     return socket.create_server(
         (host, port),
         family=choose_address_family(host),
-        backlog=socket.SOMAXCONN,
+        backlog=LISTEN_BACKLOG,
         dualstack_ipv6=host == "::",
     )
 

@@ -42,6 +42,7 @@ from exactring.storage.directories.run_directory import (
 )
 from exactring.system.locks import DirectoryLock, compute_directory_id
 from exactring.system.resources import raise_open_file_limit
+from exactring.transport.sockets import LISTEN_BACKLOG
 
 OUTCOME_ATTEMPT_COUNT = 3  # each lasts as long as the lease, so an outage ends the term first
 SHUTDOWN_TIMEOUT_S = 1.0
@@ -141,7 +142,7 @@ async def _serve_requests(
             await asyncio.wait([election, first_poll], return_when=asyncio.FIRST_COMPLETED)
         # asyncio takes backlog both as the queue's length and as the accepts per iteration.
         await web.SockSite(runner, listener, ssl_context=tls, backlog=ACCEPT_BATCH_SIZE).start()
-        listener.listen(socket.SOMAXCONN)
+        listener.listen(LISTEN_BACKLOG)
         stack.enter_context(monitor_liveness(settings, listener))
         tasks = [election, asyncio.create_task(_wait_for_stop(candidate, stop_signals))]
         tasks.append(asyncio.create_task(_wait_for_end(settings, candidate, storage, stop_signals)))

@@ -42,6 +42,7 @@ from exactring.storage.checkpoints.store import CheckpointStore
 from exactring.storage.directories.history import HistoryStore
 from exactring.storage.ledger.entry import encode_entries
 from exactring.system.decoding import DECODE_ERRORS
+from exactring.transport.sockets import LISTEN_BACKLOG
 
 TICK_INTERVAL_S = 0.02
 SPEED_WINDOW_S = 20.0
@@ -94,7 +95,7 @@ class _Server:
         async with AsyncExitStack() as stack:
             await runner.setup()
             stack.push_async_callback(runner.cleanup)
-            await web.SockSite(runner, listener, ssl_context=tls, backlog=socket.SOMAXCONN).start()
+            await web.SockSite(runner, listener, ssl_context=tls, backlog=LISTEN_BACKLOG).start()
             stack.enter_context(monitor_liveness(self._settings, listener))
             return await self._wait_for_end(stop_signals)
 
