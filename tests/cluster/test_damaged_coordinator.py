@@ -101,6 +101,33 @@ def test_a_coordinator_that_answers_but_never_publishes_exits(tmp_path):
     assert events.count("is not published, although all voters answer") == 10
 
 
+@pytest.mark.parametrize(("damaged_term_count", "exit_code"), [(1, 0), (2, 1)])
+def test_a_leader_that_loses_a_save_ends_its_term_and_then_its_process(
+    tmp_path, damaged_term_count, exit_code
+):
+    defect = f"""
+count_copies, contexts = saves.SaveCollector._count_copies, {{}}
+def lose_report(self, rank):
+    contexts[id(self._context)] = self._context
+    if len(contexts) > {damaged_term_count}:
+        count_copies(self, rank)
+saves.SaveCollector._count_copies = lose_report
+import exactring.__main__
+"""
+    job, directory = write_job_file(tmp_path / "job.toml"), tmp_path / "run"
+    command = sys.executable, "-c", IMPORTS + defect, "coordinator", job, "--run-dir", directory
+    options = "--listen", "127.0.0.1:0", "--failure-timeout", "1", "--exit-when-done"
+    with ExitStack() as stack:
+        process = stack.enter_context(subprocess.Popen([*command, *options]))
+        stack.callback(process.kill)
+        url = wait_until(lambda: read_cluster_info(directory), COMMAND_TIMEOUT_S).url
+        for machine in "ab":
+            start_machine(stack, url, tmp_path / machine)
+        assert process.wait(180) == exit_code
+    events = (directory / "events.jsonl").read_text()
+    assert events.count("a complete save was not published") == damaged_term_count
+
+
 @pytest.mark.parametrize("name", ["workers", "blocked_loop"])
 def test_train_replaces_a_coordinator_with_a_lasting_defect(tmp_path, monkeypatch, name):
     marker = tmp_path / "damaged"

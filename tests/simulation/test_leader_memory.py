@@ -183,10 +183,3 @@ def test_one_voter_that_ignores_proposals_does_not_end_the_term(world, monkeypat
     run_until_step(world, 200)
     assert count_events(world, "slow_voters_replaced") > 0
     assert count_events(world, "resigned") == 0
-
-
-@pytest.mark.xfail(strict=True, reason="a save that the leader has lost looks like a slow one")
-def test_leader_that_loses_the_reports_of_a_save_publishes_again(world):
-    saves = get_leader(world)._state.recovery.generation.saves
-    saves._count_copies = lambda _: None
-    run_until_step(world, 60)

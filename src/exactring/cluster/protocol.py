@@ -447,7 +447,8 @@ class Heartbeat(Message, frozen=True, omit_defaults=True):
     # (collective, phase, sender's rank) of the earliest frames that it lacks, if it is stalled.
     missing_frames: tuple[tuple[Natural, Natural, Natural], ...] = ()
     lacks_descriptors: bool = False
-    lacks_pages: bool = False  # a step needs pages that neither a member nor the store provides
+    page_error: str | None = None  # of the store, while a step needs pages that no member has
+    awaits_publication: bool = False  # of a save that it has reported as durable
     store_problem: str | None = None  # why it cannot read the object store, although a peer can
     usage: TimeUsage | None = None
 

@@ -19,7 +19,11 @@ from exactring.cluster.coordinator.backups import read_backup_record
 from exactring.cluster.coordinator.blobs import CoordinatorBlobs
 from exactring.cluster.coordinator.command_log import CommandLog
 from exactring.cluster.coordinator.driver import LeaderDriver, compute_disk_timeout_s
-from exactring.cluster.coordinator.internal_errors import DamagedCodeHandler, InternalErrors
+from exactring.cluster.coordinator.internal_errors import (
+    DamagedCodeHandler,
+    DamagedProcessError,
+    InternalErrors,
+)
 from exactring.cluster.coordinator.job_guard import JobGuard
 from exactring.cluster.coordinator.storage import CoordinatorStorage, EventLog
 from exactring.cluster.coordinator.waiting_workers import WaitingWorkers
@@ -34,6 +38,7 @@ HAND_OVER_DELAY_S = 3 * POLL_INTERVAL_S  # after resigning, so that another cand
 _DirectoryContent = tuple[
     History | None, CommitRecord | None
 ]  # the mirror and Term.converted_record
+MAX_STALLED_TERM_COUNT = 2  # a new term repairs the Leader's state, but not a damaged module
 _logger = logging.getLogger(__name__)
 
 
@@ -55,7 +60,7 @@ class Candidate:
         self._driver: LeaderDriver | None = None
         self.command_log = CommandLog(settings, storage)
         self._may_lead_at_s = 0.0
-        self._crash_count = 0
+        self._crash_count = self._stall_count = 0
         self._highest_step = -1  # that an ended term has published
         self.internal_errors = InternalErrors()
         self.guard = guard
@@ -207,7 +212,12 @@ class Candidate:
         """A term's first record is no progress: it may precede the same exception every time."""
         step = driver.leader.published.record.step if driver.leader.published else -1
         if step > self._highest_step or (driver.record_count and not driver.has_crashed):
-            self._crash_count = 0
+            self._crash_count = self._stall_count = 0
         self._highest_step = max(self._highest_step, step)
         self._crash_count += driver.has_crashed
         self.internal_errors.counts["the leader"] = self._crash_count
+        self._stall_count += driver.has_stalled
+        if self._stall_count >= MAX_STALLED_TERM_COUNT:
+            raise DamagedProcessError(
+                f"{self._stall_count} terms in a row published no save; restart the coordinator"
+            )

@@ -16,6 +16,7 @@ from exactring.cluster.coordinator.backups import BackupScheduler
 from exactring.cluster.coordinator.blobs import CoordinatorBlobs
 from exactring.cluster.coordinator.done_delivery import DoneDelivery
 from exactring.cluster.coordinator.ledger_check import LedgerCheck
+from exactring.cluster.coordinator.publication_watchdog import PublicationWatchdog
 from exactring.cluster.coordinator.storage import CoordinatorStorage, EventLog
 from exactring.cluster.coordinator.worker_connection import WorkerConnection
 from exactring.cluster.protocol import (
@@ -35,6 +36,7 @@ from exactring.errors import CorruptionError
 # In failure timeouts. A coordinator with a stuck disk resigns.
 DISK_TIMEOUT_FACTOR = 6
 HELLO_TIMEOUT_FACTOR = 4
+PUBLICATION_TIMEOUT_FACTOR = 2  # in disk timeouts: one for the voters, and one for the store
 LEDGER_ENTRY_TIMEOUT_S = 0.0001  # added to a disk timeout for each entry that is read or written
 
 Answer = TypeVar("Answer")
@@ -64,6 +66,7 @@ class LeaderDriver:
         self.term_id = term_id
         self.has_ended = False
         self.has_crashed = False  # the Leader raised an exception, or its memory is damaged
+        self.has_stalled = False  # it crashed by not publishing a complete save
         self.record_count = 0
         self.write_problem: str | None = None  # why a failed write ended the term
         self._storage, self._blobs = storage, blobs
@@ -74,6 +77,7 @@ class LeaderDriver:
         self._reads: dict[int, Callable[[bool | None], None]] = {}
         # By connection id. Workers may exit on Done, so a shared store gets the outcome first.
         self._deferred_done: dict[int, Done] | None = None if settings.store_url is None else {}
+        self._watchdog = PublicationWatchdog(self._failure_timeout_s)
         self._ticker = asyncio.create_task(self._send_ticks())
         self._disk_tasks: set[asyncio.Task[None]] = set()
         self.done_delivery = DoneDelivery(self._failure_timeout_s, self._send_message)
@@ -166,6 +170,7 @@ class LeaderDriver:
     def _deliver(self, connection_id: int, message: WorkerMessage | None) -> None:
         self._backups.observe_message(connection_id, message)
         self.done_delivery.observe_message(connection_id, message)
+        self._watchdog.observe_message(connection_id, message)
         if message is None:
             self.dispatch(events.Disconnected(connection_id))
         else:
@@ -277,3 +282,14 @@ class LeaderDriver:
                 # This process was stalled: read the waiting heartbeats before timeouts are judged.
                 await asyncio.sleep(events.TICK_INTERVAL_S)
             self.dispatch(events.Tick())
+            self._check_publication()
+
+    def _check_publication(self) -> None:
+        publisher, published = self.leader.publisher, self.leader.published
+        lacks_voters = publisher is None or bool(publisher.missing_machines)
+        self._watchdog.add_interval(events.TICK_INTERVAL_S, lacks_voters)
+        entry_count = len(published.entries) if published else 0
+        disk_timeout_s = compute_disk_timeout_s(self._failure_timeout_s, entry_count)
+        if (stall_s := self._watchdog.stall_s) > PUBLICATION_TIMEOUT_FACTOR * disk_timeout_s:
+            self.has_stalled = True
+            self._abort_term(f"a complete save was not published for {stall_s:.0f} s")

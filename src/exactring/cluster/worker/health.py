@@ -84,7 +84,8 @@ class HealthMeter:
             step_s=loop.recent_step_s if loop else 0.0,
             missing_frames=tuple(frames[:_MAX_REPORTED_FRAMES]),
             lacks_descriptors=lacks_descriptors(),
-            lacks_pages=prefetcher is not None and prefetcher.is_waiting_for_store,
+            page_error=prefetcher.page_error if prefetcher else None,
+            awaits_publication=generation is not None and generation.saver.awaits_publication,
             store_problem=prefetcher.store_problem if prefetcher else None,
             usage=self._measure_usage(executor, duration_s),
         )

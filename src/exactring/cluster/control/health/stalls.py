@@ -47,7 +47,8 @@ class StallDetector:
             return None
         # It holds until the next progress: a heartbeat may sample a thread between two polls.
         if names := _format_machines(workers, "pages"):
-            self._page_wait_reason = f"waiting for dataset pages on {names}"
+            errors = (f": {w.heartbeat.page_error}" for w in workers if w.heartbeat.page_error)
+            self._page_wait_reason = f"waiting for dataset pages on {names}{next(errors, '')}"
         if self._page_wait_reason or self.measure_idle_s(workers) <= timeout_s:
             return self._page_wait_reason
         names = _format_machines(workers, "working")

@@ -415,7 +415,7 @@ class Recovery:
     def _prepare_successor(self, generation: Generation, workers: list[Worker]) -> None:
         """Admit in batches, and only between saves, so that a flapping worker is harmless."""
         is_blocked = bool(self._publisher.missing_machines)  # no save can be published
-        if any(worker.heartbeat.lacks_pages for worker in generation.workers):
+        if any(worker.heartbeat.page_error for worker in generation.workers):
             is_blocked = True  # during an outage of the store, only the absent machines have them
             self._roster.lift_optional_quarantines()
         may_start = (generation.is_training or is_blocked) and self._timers.is_join_due(generation)

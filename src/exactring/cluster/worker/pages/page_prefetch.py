@@ -50,7 +50,7 @@ class _Generation:
         client.retain_peers(self._addresses)
         # One for a prefetch and one for a step that waits. Starting a thread would block the step.
         self.fetch_threads = ThreadPoolExecutor(2, "windows")
-        self.lacks_store = False  # the last attempt to fetch failed for that reason
+        self.store_error: str | None = None  # with which the last attempt to fetch failed
         self.store_problem: str | None = None
         self.diagnosed_at_s = 0.0
         self.exchange = start_daemon_call(
@@ -64,11 +64,11 @@ class _Generation:
         while True:
             self.peers.cancellation.raise_if_cancelled()
             try:
-                result, self.lacks_store = call(), False
+                result, self.store_error = call(), None
                 return result
             except StoreUnavailableError as error:
                 _logger.warning("waiting for the object store: %s", error)
-                self.lacks_store = True
+                self.store_error = str(error)
                 self._diagnose_store()
                 time.sleep(RETRY_INTERVAL_S)
 
@@ -124,10 +124,10 @@ class PagePrefetcher:
         self._prefetch: _Fetch | None = None
 
     @property
-    def is_waiting_for_store(self) -> bool:
-        """Whether a step needs pages that no machine of the generation has, during an outage."""
+    def page_error(self) -> str | None:
+        """The store's error, while a step needs pages that no machine of the generation has."""
         generation = self._get_live_generation()
-        return generation is not None and generation.lacks_store and self._window_lock.locked()
+        return generation.store_error if generation and self._window_lock.locked() else None
 
     @property
     def store_problem(self) -> str | None:
@@ -194,7 +194,7 @@ class PagePrefetcher:
         if generation := self._get_live_generation():
             # Until the share is set, a request to load a shard would read only its pages.
             with suppress(TimeoutError, CancelledError, ExactringError):
-                generation.exchange.result(0 if generation.lacks_store else _OPEN_TIMEOUT_S)
+                generation.exchange.result(0 if generation.store_error else _OPEN_TIMEOUT_S)
         if cache := self._access.open_stored_cache():
             serve_requests(connection, request, cache, self._access.check_store)
 

@@ -50,6 +50,7 @@ class _Snapshot:
     cost_s: float  # how long it has held up training, with background processor time
     is_published: bool = False
     is_writing: bool = False
+    is_durable: bool = False
 
 
 class Saver:
@@ -76,6 +77,12 @@ class Saver:
         self.started_at_s = previous.published_started_at_s or previous.started_at_s
         self._adaptive_interval_s = previous._adaptive_interval_s
         self._min_interval_s = previous._min_interval_s
+
+    @property
+    def awaits_publication(self) -> bool:
+        """This worker has done its part of the last save."""
+        snapshot = self._snapshot
+        return snapshot is not None and snapshot.is_durable and not snapshot.is_published
 
     def get_save_flags(self) -> SaveFlags:
         elapsed_s, flags = time.monotonic() - self.started_at_s, SaveFlags(0)
@@ -181,6 +188,7 @@ class Saver:
         self._add_cost(snapshot, processor_time_s, disk_time_s)
         failpoints.hit("save.before_report")
         self._send(replace(snapshot.report, is_durable=True))
+        snapshot.is_durable = True
 
     def _add_cost(self, snapshot: _Snapshot, processor_time_s: float, disk_time_s: float) -> None:
         """Charge snapshot this thread's time since processor_time_s, and update the interval."""
