@@ -68,6 +68,8 @@ def kill_process_tree(process: subprocess.Popen) -> None:
 
 @contextlib.contextmanager
 def start_command(arguments: Sequence[object], log_path: Path) -> Iterator[subprocess.Popen]:
+    if arguments[0] == "worker" and "--threads" not in arguments:  # the machines share this host
+        arguments = [*arguments, "--threads", 1]
     with log_path.open("ab") as log:
         process = subprocess.Popen([*EXACTRING, *map(str, arguments)], stdout=log, stderr=log)
     try:

@@ -62,3 +62,23 @@ def test_more_min_workers_than_workers_are_refused(tmp_path):
     job, options = write_job_file(tmp_path / "job.toml"), ["--workers", 2, "--min-workers", 9]
     result = run_command("train", job, "--run-dir", tmp_path / "run", *options, exit_code=2)
     assert "min_workers = 9 exceeds workers = 2" in result.stderr
+
+
+@pytest.mark.parametrize(
+    ("worker_count", "limit", "expected"),
+    [
+        (1, "", 8),
+        (3, "", 2),
+        (9, "", 1),
+        (1, "3", 3),
+        (1, "2,1", 2),
+        (4, "6", 2),
+        (1, "0", 8),
+        (1, "x", 8),
+    ],
+)
+def test_worker_shares_the_cores_by_default(
+    create_cgroups, monkeypatch, worker_count, limit, expected
+):
+    monkeypatch.setenv("OMP_NUM_THREADS", limit)
+    assert resources.choose_worker_threads(worker_count) == expected

@@ -1,6 +1,7 @@
 """Running the command line as a user does."""
 
 import json
+import os
 import subprocess
 import sys
 from contextlib import contextmanager
@@ -48,7 +49,9 @@ def run_json_command(*arguments, exit_code=0):
 @contextmanager
 def start_command(*arguments):
     """Yield the process, and kill it afterwards. Its standard error goes to the test's output."""
-    with subprocess.Popen([*COMMAND, *map(str, arguments)], stdout=subprocess.PIPE) as process:
+    environment = os.environ | ({"OMP_NUM_THREADS": "1"} if arguments[0] == "worker" else {})
+    command = [*COMMAND, *map(str, arguments)]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, env=environment) as process:
         try:
             yield process
         finally:

@@ -10,9 +10,9 @@ from typer import Argument, Option
 from exactring.cli import IMPORTED_AT_UNIX_S, STARTED_AT_UNIX_S, options, run_options
 from exactring.cli.audit_commands import print_replay_result
 from exactring.cli.output import print_final_status
-from exactring.cluster.launch.local_cluster import LocalClusterSettings
+from exactring.cluster.launch.local_cluster import MAX_THREAD_COUNT, LocalClusterSettings
 from exactring.cluster.network.addresses import (
-    choose_advertised_host,
+    find_routed_host,
     parse_coordinator_urls,
     parse_listen_address,
 )
@@ -24,6 +24,7 @@ from exactring.cluster.settings import (
     WorkerSettings,
 )
 from exactring.errors import InputError
+from exactring.system.resources import choose_worker_threads
 
 JobOrBundleArgument = Annotated[
     Path, Argument(metavar="JOB", help="A job file, a bundle or a backup.")
@@ -212,7 +213,7 @@ def run_worker(
         Path, Option("--data-dir", metavar="DIR", help="This machine's chunks and ledger.")
     ],
     worker_count: options.WorkersOption = 1,
-    thread_count: options.ThreadsOption = 1,
+    thread_count: options.WorkerThreadsOption = None,
     machine: Annotated[
         str | None,
         Option("--machine", metavar="NAME", help="The failure domain; by default the host name."),
@@ -267,12 +268,12 @@ def run_worker(
             machine=socket.gethostname() if machine is None else machine,
             zone=zone,
             machine_worker_count=worker_count,
-            thread_count=thread_count,
+            thread_count=thread_count or min(choose_worker_threads(worker_count), MAX_THREAD_COUNT),
             computes=not is_holder_only,
             max_cache_bytes=None if cache_size is None else run_options.parse_size(cache_size),
             host=host,
             port=port,
-            advertised_host=advertise or choose_advertised_host(host, urls),
+            advertised_host=advertise or find_routed_host(host, urls),
             dataset=dataset,
             credentials=credentials,
             exit_when_done=exit_when_done,

@@ -43,6 +43,16 @@ TargetWorkersOption = Annotated[
 ThreadsOption = Annotated[
     int, Option("--threads", min=1, max=MAX_THREAD_COUNT, help="Compute threads per worker.")
 ]
+WorkerThreadsOption = Annotated[
+    int | None,
+    Option(
+        "--threads",
+        min=1,
+        max=MAX_THREAD_COUNT,
+        help="Compute threads per worker; by default the cores divided by --workers, and at most "
+        "OMP_NUM_THREADS.",
+    ),
+]
 HostThreadsOption = Annotated[
     int | None,
     Option(

@@ -20,6 +20,13 @@ def count_available_cores() -> int:
     return min(counts)
 
 
+def choose_worker_threads(worker_count: int) -> int:
+    """Return one worker's share of the cores. OMP_NUM_THREADS, or its first level, limits it."""
+    thread_count = max(1, count_available_cores() // worker_count)
+    limit = os.environ.get("OMP_NUM_THREADS", "").partition(",")[0].strip()
+    return min(thread_count, int(limit)) if limit.isdecimal() and int(limit) else thread_count
+
+
 def read_available_memory_bytes() -> int:
     """Return the physical memory, or the cgroup's limit if that is smaller.
 

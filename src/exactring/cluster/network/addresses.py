@@ -63,6 +63,11 @@ def choose_advertised_host(listen_host: str, peer_urls: Sequence[str] = ()) -> s
 
     For a wildcard that is the address that routes to the peers, or else this host's name.
     """
+    return find_routed_host(listen_host, peer_urls) or socket.gethostname()
+
+
+def find_routed_host(listen_host: str, peer_urls: Sequence[str]) -> str | None:
+    """Return None for a wildcard if no URL resolves to a route outside this host."""
     if not is_wildcard(listen_host):
         return listen_host
     families = dict.fromkeys([socket.AF_INET, choose_address_family(listen_host)])
@@ -72,7 +77,7 @@ def choose_advertised_host(listen_host: str, peer_urls: Sequence[str] = ()) -> s
                 probe.connect((parts.hostname, parts.port))  # selects a route and sends nothing
                 if not ipaddress.ip_address(host := probe.getsockname()[0]).is_loopback:
                     return str(host)
-    return socket.gethostname()
+    return None
 
 
 def open_listener(host: str, port: int) -> socket.socket:

@@ -187,7 +187,7 @@ class _WorkerProcess:
             zone=settings.zone,
             worker_index=settings.worker_index,
             machine_worker_count=settings.machine_worker_count,
-            host=settings.advertised_host,
+            host=self._resources.advertised_host,
             port=self._training.endpoint.port,
             thread_count=settings.thread_count,
             computes=settings.computes,

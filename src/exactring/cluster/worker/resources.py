@@ -1,6 +1,7 @@
 """What a worker process keeps for its whole life."""
 
 import math
+import socket
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
@@ -28,6 +29,11 @@ class Resources:
     heartbeat_interval_s: float = HEARTBEAT_INTERVAL * DEFAULT_FAILURE_TIMEOUT_S  # likewise
     is_connected: bool = False  # to a leader
     contacted_at_s: float = -math.inf  # the last connection's end, or the last follower's answer
+    routed_host: str | None = None  # the local address that last routed to a coordinator
     watchdog: Watchdog = field(default_factory=Watchdog)
     hash_thread: SerialThread = field(default_factory=lambda: SerialThread("hash"))
     save_thread: SerialThread = field(default_factory=lambda: SerialThread("save"))
+
+    @property
+    def advertised_host(self) -> str:
+        return self.settings.advertised_host or self.routed_host or socket.gethostname()

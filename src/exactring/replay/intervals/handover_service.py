@@ -14,6 +14,7 @@ from functools import partial
 
 from exactring.cluster import protocol
 from exactring.cluster.machine.handover.final_attempts import RETRY_INTERVAL_S, finish_handover
+from exactring.cluster.network.addresses import choose_advertised_host
 from exactring.cluster.network.credentials import load_tls_contexts
 from exactring.cluster.processes import HANDED_OVER_EXIT_CODE, UNRELEASED_EXIT_CODE, Child
 from exactring.cluster.replica import Replica
@@ -69,7 +70,8 @@ class _ServiceProcess:
         training = TrainingThread(resources)  # for its endpoint
         training.copy_receiver.expects_leader = False
         self._departure = Departure(resources, training)
-        address = settings.advertised_host, training.endpoint.port
+        host = choose_advertised_host(settings.host, settings.coordinator_urls)
+        address = settings.advertised_host or host, training.endpoint.port
         self._own_peer = protocol.Peer(machine, address, settings.zone)
         self._peers: protocol.Peers | None = None
 

@@ -19,6 +19,7 @@ from aiohttp import ClientWebSocketResponse as Socket
 
 from exactring.cluster import protocol
 from exactring.cluster.control.health.heartbeats import INTERVALS_PER_LEADER_TIMEOUT
+from exactring.cluster.network.addresses import find_routed_host, format_url
 from exactring.cluster.network.connector import UserCheckingConnector
 from exactring.cluster.network.fragments import SUBPROTOCOL, MessageFraming
 from exactring.cluster.processes import INTERVAL_REPLAY_EXIT_CODE
@@ -52,6 +53,7 @@ async def maintain_connection(
         dialer = _Dialer(resources, session, lambda: create_hello().ring_size)
         url, socket = await dialer.connect()
         while True:
+            _update_routed_host(resources, socket)
             connection = _Connection(resources, socket, create_hello(), open_session)
             try:
                 replacement = await connection.serve(url, dialer)
@@ -60,6 +62,15 @@ async def maintain_connection(
             if is_handed_over():  # a leader would count it as joined again, and its exit as a loss
                 await asyncio.Event().wait()
             url, socket = replacement or await dialer.connect(is_delayed=True)
+
+
+def _update_routed_host(resources: Resources, socket: Socket) -> None:
+    """The coordinator's name may not have resolved when the worker started."""
+    if address := socket.get_extra_info("peername"):
+        url = format_url(address[0], address[1], uses_tls=False)
+        resources.routed_host = (
+            find_routed_host(resources.settings.host, [url]) or resources.routed_host
+        )
 
 
 class _Dialer:

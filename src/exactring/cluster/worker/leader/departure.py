@@ -60,7 +60,7 @@ class Departure:
         self._is_address_known = threading.Event()  # to a leader, or it no longer matters
         settings = resources.settings
         machine = MachineId(settings.machine, resources.history.read_disk_id())
-        address = settings.advertised_host, training.endpoint.port
+        address = resources.advertised_host, training.endpoint.port
         self._own_peer = protocol.Peer(machine, address, settings.zone)
         training.peer_registry.start_listener = self._receive_start_notice
         training.copy_receiver.vote_listener = self._receive_votes
