@@ -37,7 +37,7 @@ _UNCACHED_PROGRAM = """
 import runpy
 from exactring.cli.imports import shorten_imports
 with shorten_imports():
-    from exactring.ingest.fit import parsed_rows
+    from exactring.ingest.scan import parsed_rows
 parsed_rows.MAX_CACHE_BYTES = 0
 runpy.run_module("exactring", run_name="__main__")
 """

@@ -20,8 +20,8 @@ import pyarrow as pa
 from exactring.compat.dispatch import prepare_dataset
 from exactring.data.synthetic_files import LABEL_NAME, build_synthetic_loans
 from exactring.datasets.synthetic import SyntheticSource
-from exactring.ingest.fit import parsed_rows
 from exactring.ingest.options import ColumnFilter, PrepareOptions
+from exactring.ingest.scan import parsed_rows
 from exactring.ingest.sources.listing import Source
 from exactring.job.spec import SyntheticSpec
 from exactring.object_store import parse_path

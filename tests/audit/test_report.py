@@ -237,7 +237,7 @@ def test_samples_have_every_month_of_a_panel(tmp_path, monkeypatch, loan_count):
     ],
 )
 def test_time_range_is_not_rounded_to_float32(tmp_path, monkeypatch, cells, expected, cache_bytes):
-    monkeypatch.setattr("exactring.ingest.fit.parsed_rows.MAX_CACHE_BYTES", cache_bytes)
+    monkeypatch.setattr("exactring.ingest.scan.parsed_rows.MAX_CACHE_BYTES", cache_bytes)
     rows = build_loans(60, 1).append_column("opened", pa.array(cells * 20))
     numeric = [] if isinstance(cells[0], str) else ["opened"]
     options = api.PrepareOptions(label="default", numeric=numeric)

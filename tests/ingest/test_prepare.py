@@ -311,7 +311,7 @@ def test_row_cache_saves_a_read_and_changes_nothing(
     table, options = build_typed_table(900), {"keys": ["opened"], "excluded_rows": [(90, 300)]}
     options["numeric"] = ["special"]  # else its value 1e300 causes a survey
     expected = preparer.prepare_inputs(table, **options)
-    monkeypatch.setattr("exactring.ingest.fit.parsed_rows.MAX_CACHE_BYTES", max_cache_bytes)
+    monkeypatch.setattr("exactring.ingest.scan.parsed_rows.MAX_CACHE_BYTES", max_cache_bytes)
     map_rows = mock.create_autospec(Passes._map_rows, side_effect=Passes._map_rows)
     monkeypatch.setattr(Passes, "_map_rows", map_rows)
     assert preparer.prepare_inputs(table, **options) == expected

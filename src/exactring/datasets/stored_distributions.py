@@ -21,6 +21,7 @@ _FLOAT32_MAX = 3.4028234663852886e38
 BinIndex = Annotated[int, Meta(ge=0, lt=BIN_COUNT)]
 BinCount = Annotated[int, Meta(ge=1, lt=2**48)]
 Float32 = Annotated[float, Meta(ge=-_FLOAT32_MAX, le=_FLOAT32_MAX)]
+KeyCounts = Annotated[dict[int, BinCount], Meta(max_length=20)]
 RareKeys = Annotated[tuple[Annotated[int, Meta(ge=0)], ...], Meta(max_length=BIN_COUNT)]
 
 
@@ -41,6 +42,9 @@ class StoredDistributions(Spec, frozen=True, kw_only=True):
     # Earlier releases wrote neither of these, and counted a sample.
     values: dict[str, ValueSummary] | UnsetType = UNSET  # by numeric column that has a value
     rare_keys: dict[str, RareKeys] | UnsetType = UNSET  # a sample of the last bin's categories
+    # From format 4 on: the count of that bin's most frequent categories, if they outnumber a key
+    # that has its own bin.
+    key_counts: dict[str, KeyCounts] | UnsetType = UNSET
 
 
 def encode_distributions(distributions: StoredDistributions) -> bytes:

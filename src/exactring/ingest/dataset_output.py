@@ -61,6 +61,11 @@ def get_part_directory(output: Path, staging_root: Path) -> Path:
     return output.resolve() if isinstance(output, S3Path) else staging_root / STAGED_DATASET_NAME
 
 
+def is_io_error(error: BaseException) -> bool:
+    """Return whether error is no fault of the rows or options, so that a retry may succeed."""
+    return isinstance(error, _IO_ERRORS) or isinstance(error.__cause__, _IO_ERRORS)
+
+
 def check_dataset_output(output: Path) -> None:
     target = output.resolve()
     check_outside_bundles(target, f"--output {output}")
@@ -128,8 +133,7 @@ def _lock_staging(target: Path) -> Iterator[Path]:
         try:
             yield root
         except BaseException as error:
-            is_io_error = isinstance(error, _IO_ERRORS) or isinstance(error.__cause__, _IO_ERRORS)
-            is_resumable = is_io_error or not isinstance(error, Exception)
+            is_resumable = is_io_error(error) or not isinstance(error, Exception)
             if not (is_resumable and (root / CHECKPOINT_NAME).exists()):
                 shutil.rmtree(root, ignore_errors=True)
             raise

@@ -5,6 +5,7 @@ fill value instead of the missing ones, or another unit. Any other significant d
 warning, because a segment has one too.
 """
 
+import copy
 import functools
 import math
 import threading
@@ -12,7 +13,7 @@ from collections.abc import Iterable, Iterator, Sequence
 from typing import NamedTuple
 
 import numpy as np
-from numpy.typing import NDArray
+from numpy.typing import ArrayLike, NDArray
 
 from exactring.datasets.manifest import OTHER_CATEGORY, RESERVED_CATEGORY_COUNT
 from exactring.errors import InputError
@@ -114,7 +115,13 @@ class DriftCheck:
         )
         training = profile.split_histograms
         self._histograms = training.copy_bins() if training else allocate_histograms(preprocessing)
-        numeric_count = self._numeric_count = self._histograms.numeric_count
+        self._numeric_count = self._histograms.numeric_count
+        self._compared_count = self._numeric_count if are_keys_renumbered else len(profile.names)
+        self._mapped_count = self._compared_count  # of the columns with the bins of training
+        self._reset_counts()
+
+    def _reset_counts(self) -> None:
+        numeric_count, preprocessing = self._numeric_count, self._profile.preprocessing
         self._statistics = allocate_statistics(numeric_count)
         self._first_values = np.full(numeric_count, np.nan, np.float32)
         self._is_varied = np.zeros(numeric_count, np.bool_)
@@ -123,10 +130,36 @@ class DriftCheck:
         self._extremes = np.full((2, numeric_count), -np.inf, np.float32)
         self._extreme_counts = np.zeros((2, numeric_count), np.int64)
         self._has_only_new_periods = np.ones(len(preprocessing.categorical_columns), np.bool_)
-        self._compared_count = numeric_count if are_keys_renumbered else len(profile.names)
-        self._mapped_count = self._compared_count  # of the columns with the bins of training
         self._row_count = 0
         self._lock = threading.Lock()
+
+    def copy_bins(self) -> "DriftCheck":
+        """Return a check without rows, whose counts can be added to this one."""
+        check = copy.copy(self)
+        check._histograms = self._histograms.copy_bins()
+        check._reset_counts()
+        return check
+
+    def export_counts(self) -> list[np.ndarray]:
+        return [
+            self._histograms.counts,
+            *(np.asarray(getattr(self, x)) for x in self.STATE_FIELDS[1:]),
+        ]
+
+    def add_counts(self, exported: Sequence[np.ndarray]) -> None:
+        """Add the rows of another check. Not thread-safe."""
+        counts, statistics, minima, is_varied, has_periods, extremes, extreme_counts, total = (
+            exported
+        )
+        self._histograms.counts += counts
+        self._statistics += statistics
+        self._is_varied |= is_varied | (minima < self._first_values) | (minima > self._first_values)
+        self._first_values = np.fmin(self._first_values, minima)
+        self._has_only_new_periods &= has_periods
+        highest = np.maximum(self._extremes, extremes)
+        self._extreme_counts *= self._extremes == highest
+        self._extreme_counts += extreme_counts * (extremes == highest)
+        self._extremes, self._row_count = highest, self._row_count + int(total)
 
     def map_categories(self, tables: Iterable[Int64Array]) -> None:
         """Compare the renumbered keys too. Call it before add_rows.
@@ -161,15 +194,18 @@ class DriftCheck:
                 maxima = np.fmax(self._first_values, np.fmax.reduce(values, axis=1))
                 self._first_values, self._is_varied = minima, self._is_varied | (minima < maxima)
 
-    def report_findings(self, warn: Warn, excluded_count: int = 0) -> None:
+    def report_findings(
+        self, warn: Warn, excluded_counts: ArrayLike = 0, new_key_counts: ArrayLike = 0
+    ) -> None:
         """Warn of each column that differs, and raise InputError for those that are refused.
 
-        excluded_count rows of the input were not passed to add_rows.
+        By categorical column, excluded_counts bounds the missing values that add_rows did not get,
+        and new_key_counts has the rows of the most frequent key that map_categories calls new.
         """
         findings: dict[int, _Finding] = {}
         for column, finding in (
             *self._compare_missing_shares(),
-            *self._find_fill_values(excluded_count),
+            *self._find_fill_values(excluded_counts, new_key_counts),
             *self._find_new_sentinels(),
             *self._compare_unknown_shares(),
             *self._compare_magnitudes(),
@@ -204,7 +240,9 @@ class DriftCheck:
                         self._extremes[index], self._extreme_counts[index] = extreme, 0
                     self._extreme_counts[index] += count * (extreme == self._extremes[index])
 
-    def _find_fill_values(self, excluded_count: int) -> Iterator[tuple[int, _Finding]]:
+    def _find_fill_values(
+        self, excluded_counts: ArrayLike, new_key_counts: ArrayLike
+    ) -> Iterator[tuple[int, _Finding]]:
         """Find the columns whose missing values have become one value, as after fillna."""
         profile, counts, total = self._profile, self._histograms.counts, self._row_count
         if profile.histograms is None:
@@ -216,6 +254,9 @@ class DriftCheck:
         is_same_population = functools.cache(functools.partial(self._is_same_population, spikes))
         for column in columns:
             expected_count = expected_counts[column]
+            excluded_count, new_key_count = (
+                self._get_key_item(items, column) for items in (excluded_counts, new_key_counts)
+            )
             # Renumbered keys, such as a new period, do not excuse the fill value of a number.
             column_count = self._compared_count if column < self._compared_count else len(counts)
             max_missing_count = counts[column, MISSING_BIN] + excluded_count
@@ -224,7 +265,10 @@ class DriftCheck:
                 column >= self._compared_count and 4 * max_missing_count >= expected_count
             )
             spike = None if is_explained else spikes[column]
-            for fill in filter(None, (self._find_unknown_value(column), spike)):
+            new_key = (
+                None if is_explained else _FillValue(new_key_count, new_key_count, "one new key")
+            )
+            for fill in filter(None, (self._find_unknown_value(column), new_key, spike)):
                 excess_count = fill.excess_count
                 if max(expected_count / 2, MIN_REFUSED_COUNT) <= excess_count <= 2 * expected_count:
                     text = (
@@ -235,6 +279,11 @@ class DriftCheck:
                     )
                     if fill.bin_index is None or is_same_population(column_count):
                         yield column, _Finding(text, is_refused=True)
+
+    def _get_key_item(self, items: ArrayLike, column: int) -> int:
+        """Return the item of a categorical column, or 0 for a numeric one."""
+        index, count = column - self._numeric_count, len(self._has_only_new_periods)
+        return int(np.broadcast_to(items, count)[index]) if index >= 0 else 0
 
     def _find_new_sentinels(self) -> Iterator[tuple[int, _Finding]]:
         """Find a repeated code like 9999 that training did not have, whatever its share."""
@@ -273,9 +322,10 @@ class DriftCheck:
         assert profile.split_histograms is not None
         training = profile.split_histograms.counts[column]
         if column >= self._numeric_count:
-            # The later bins are estimates, whose error may exceed a small share of filled values.
+            # The error of an estimated bin may exceed a small share of filled values.
             rest_shares = 1 - training / max(1, training[MISSING_BIN + 1 :].sum())
             is_compared = profile.missing_shares[column] * rest_shares > _MIN_MATERIAL_SHARE
+            is_compared |= profile.split_histograms.key_counts is not None
             bins = np.flatnonzero(is_compared & (training > 0))
             bins = np.append(
                 range(RESERVED_CATEGORY_COUNT, RARE_KEY_BIN), bins[bins > RARE_KEY_BIN]

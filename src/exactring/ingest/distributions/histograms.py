@@ -6,6 +6,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 import numpy as np
+from msgspec import UNSET
 from numpy.typing import ArrayLike
 
 from exactring.datasets.manifest import (
@@ -68,6 +69,7 @@ class ColumnHistograms:
         # These fields of StoredDistributions, if the histograms were read from one
         self.values: dict[str, ValueSummary] = {}
         self.rare_keys: dict[str, tuple[int, ...]] = {}
+        self.key_counts: list[dict[int, int]] | None = None  # by categorical column
         # By column with other than the stored bins: each category's bin. The last item repeats.
         self.key_bins: dict[int, Bytes] = {}
 
@@ -91,21 +93,18 @@ class ColumnHistograms:
         """Return a copy with a bin after RARE_KEY_BIN for each frequent key of that bin.
 
         `prepare --preprocessing` appends new keys to a vocabulary, whatever their frequency.
-        samples has some categories of each categorical column, which estimate those keys' counts.
+        Without key_counts, their counts are estimated from samples of each column's categories.
         """
         result = self.copy_bins()
-        result.counts[:] = self.counts
-        for column, sample in enumerate(map(np.asarray, samples), self.numeric_count):
+        result.counts[:], result.key_counts = self.counts, self.key_counts
+        for index, sample in enumerate(map(np.asarray, samples)):
+            column = self.numeric_count + index
             counts = result.counts[column]
-            keys, sampled = np.unique(sample[sample >= RARE_KEY_BIN], return_counts=True)
-            estimates = sampled * counts[RARE_KEY_BIN] // max(1, sampled.sum())
-            is_frequent = estimates > 2 * counts[RESERVED_CATEGORY_COUNT:RARE_KEY_BIN].min()
-            is_frequent &= sampled >= _MIN_SAMPLED_COUNT
-            order = np.argsort(-sampled, kind="stable")[: min(KEY_BIN_COUNT, is_frequent.sum())]
-            if len(order) > 0:
-                bins = RARE_KEY_BIN + 1 + np.arange(len(order))
-                table = self.get_key_bins(column).take(np.arange(keys.max() + 2), mode="clip")
-                table[keys[order]], counts[bins] = bins, estimates[order]
+            by_key = self.key_counts[index] if self.key_counts else _estimate_counts(counts, sample)
+            if by_key:
+                bins = RARE_KEY_BIN + 1 + np.arange(len(by_key))
+                table = self.get_key_bins(column).take(np.arange(max(by_key) + 2), mode="clip")
+                table[[*by_key]], counts[bins] = bins, [*by_key.values()]
                 counts[RARE_KEY_BIN] -= counts[bins].sum()
                 result.key_bins[column] = table
         return result
@@ -136,6 +135,23 @@ class ColumnHistograms:
             len(actual),
             pair.sum(axis=1).tolist(),
         )
+
+
+def select_key_counts(counts: Int64Array) -> dict[int, int]:
+    """Return a column's key_counts, given the count of each line of its vocabulary."""
+    first, later = np.split(counts, [KEY_BIN_COUNT])
+    lines = KEY_BIN_COUNT + np.flatnonzero(later > first.min(initial=counts.sum()))
+    lines = lines[np.argsort(-counts[lines], kind="stable")[:KEY_BIN_COUNT]]
+    return {RESERVED_CATEGORY_COUNT + line: int(counts[line]) for line in lines.tolist()}
+
+
+def _estimate_counts(counts: Int64Array, sample: Int64Array) -> dict[int, int]:
+    keys, sampled = np.unique(sample[sample >= RARE_KEY_BIN], return_counts=True)
+    estimates = sampled * counts[RARE_KEY_BIN] // max(1, sampled.sum())
+    is_frequent = estimates > 2 * counts[RESERVED_CATEGORY_COUNT:RARE_KEY_BIN].min()
+    is_frequent &= sampled >= _MIN_SAMPLED_COUNT
+    order = np.argsort(-sampled, kind="stable")[: min(KEY_BIN_COUNT, is_frequent.sum())]
+    return dict(zip(keys[order].tolist(), estimates[order].tolist(), strict=True))
 
 
 def allocate_histograms(preprocessing: Preprocessing) -> ColumnHistograms:
@@ -186,15 +202,18 @@ def read_histograms(directory: Path, manifest: Manifest) -> ColumnHistograms | N
     histograms.values, histograms.rare_keys = stored.values or {}, stored.rare_keys or {}
     for counts, name in zip(histograms.counts, names, strict=True):
         counts[list(stored.columns[name])] = list(stored.columns[name].values())
-    for counts, column in zip(
-        histograms.counts[histograms.numeric_count :],
-        manifest.preprocessing.categorical_columns,
-        strict=True,
+    columns = manifest.preprocessing.categorical_columns
+    key_counts = [(stored.key_counts or {}).get(column.name, {}) for column in columns]
+    histograms.key_counts = None if stored.key_counts is UNSET else key_counts
+    for counts, column, by_key in zip(
+        histograms.counts[histograms.numeric_count :], columns, key_counts, strict=True
     ):
-        last_key = max(histograms.rare_keys.get(column.name, ()), default=0)
+        last_key = max([*histograms.rare_keys.get(column.name, ()), *by_key], default=0)
         if (
             last_key >= column.cardinality
             or counts[min(column.cardinality, RARE_KEY_BIN + 1) :].any()
+            or min(by_key, default=RARE_KEY_BIN) < RARE_KEY_BIN
+            or sum(by_key.values()) > counts[RARE_KEY_BIN]
         ):
             raise InputError(
                 f"{directory / DISTRIBUTIONS_NAME} counts keys that column {column.name!r} lacks"

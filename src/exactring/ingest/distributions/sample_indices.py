@@ -3,8 +3,9 @@
 import hashlib
 
 import numpy as np
+from numpy.typing import NDArray
 
-from exactring.job.arrays import Int64Array
+from exactring.job.arrays import Batch, Int64Array
 
 
 def choose_sample_indices(row_count: int, stride: int) -> Int64Array:
@@ -13,3 +14,14 @@ def choose_sample_indices(row_count: int, stride: int) -> Int64Array:
     bits = np.frombuffer(hashlib.shake_128().digest(8 * len(starts)), "<i8")
     indices: Int64Array = starts + bits % stride
     return indices[indices < row_count]
+
+
+def take_sample(
+    batch: Batch, first_index: int, is_included: NDArray[np.bool_], indices: Int64Array
+) -> Batch:
+    """Return the records at indices, of a batch that has the included rows from first_index on."""
+    bounds = np.searchsorted(indices, [first_index, first_index + len(is_included)])
+    rows = indices[slice(*bounds)] - first_index
+    if len(batch.labels) < len(is_included):
+        rows = (is_included.cumsum() - 1)[rows[is_included[rows]]]
+    return Batch._make(array[rows] for array in batch)

@@ -14,7 +14,7 @@ from exactring.ingest.distributions.value_statistics import (
     measure_values,
 )
 from exactring.ingest.features import Features
-from exactring.job.arrays import Batch, Int32Array
+from exactring.job.arrays import Batch, Int32Array, Int64Array
 
 RARE_KEY_SAMPLE_COUNT = 128
 
@@ -37,9 +37,17 @@ class TrainingStatistics:
         histograms, values = allocate_histograms(self._preprocessing), features.values
         histograms.add_rows(batch)
         statistics = measure_values(values, np.zeros((len(values), 4), np.float32))
-        minima, maxima = features.extremes
+        self.add_counts(histograms.counts, statistics, *features.extremes)
+
+    def export_counts(self) -> list[np.ndarray]:
+        """Return the arguments of add_counts."""
+        return [self._histograms.counts, self._statistics, self._minima, self._maxima]
+
+    def add_counts(
+        self, counts: Int64Array, statistics: Int64Array, minima: np.ndarray, maxima: np.ndarray
+    ) -> None:
         with self._lock:
-            self._histograms.counts += histograms.counts
+            self._histograms.counts += counts
             self._statistics += statistics
             self._minima = np.fmin(self._minima, minima)
             self._maxima = np.fmax(self._maxima, maxima)

@@ -86,7 +86,7 @@ class Encoder:
         if self._aliases is not None:
             aliased = np.empty_like(batch.categories)
             self._aliases.write_categories(
-                features._replace(keys=_canonicalize_keys(features.keys)), aliased
+                features._replace(keys=canonicalize_plain_keys(features.keys)), aliased
             )
             np.copyto(batch.categories, aliased, where=batch.categories == OTHER_CATEGORY)
         for collector in (self._drift_check, self.statistics):
@@ -104,10 +104,10 @@ def _build_aliases(vocabularies: Sequence[pa.Array]) -> Vocabularies | None:
 def list_aliases(keys: pa.Array) -> pa.Array:
     """Return the canonical form of each key of format 1, or no keys if none can differ."""
     has_scale = pc.match_substring_regex(keys, r"^-?\d.*[.:]").true_count
-    return _canonicalize_keys(keys) if has_scale else keys[:0]
+    return canonicalize_plain_keys(keys) if has_scale else keys[:0]
 
 
-def _canonicalize_keys(keys: pa.Array) -> pa.Array:
+def canonicalize_plain_keys(keys: pa.Array) -> pa.Array:
     rules = ValueRules(literal_values=DEFAULT_MISSING_VALUES, canonical_form=2)
     return parse_texts(Column("", "", keys, rules)).fill_null("")
 

@@ -20,7 +20,7 @@ from exactring.kernels.ir.intrinsics import (
     emit_shuffle,
 )
 from exactring.kernels.ir.vectors import count_trailing_zeros
-from exactring.kernels.jit import compile_kernel
+from exactring.kernels.jit import compile_kernel, helper_kernel
 from exactring.kernels.random import draw_bits
 
 MAX_SAMPLE_SIZE = 1 << 17
@@ -74,6 +74,30 @@ def _select_rows(indices: Int64Array, min_rank: int, rows: Int64Array, ranks: By
     return row_count
 
 
+@helper_kernel
+def _extend_sample(
+    values: Float32Array,
+    rows: Int64Array,
+    ranks: Bytes,
+    sample: Float32Array,
+    kept_ranks: Bytes,
+    state: Int64Array,
+) -> None:
+    """Append the values of rows, and thin the sample whenever it is full."""
+    size, min_rank = state[0], state[1]
+    for index in range(len(rows)):
+        value, rank = values[np.uint64(rows[index])], ranks[index]
+        sample[np.uint64(size)], kept_ranks[np.uint64(size)] = value, rank
+        size += (rank >= min_rank) & (not np.isnan(value))
+        while size == len(sample):
+            min_rank, size = min_rank + 1, 0
+            for item in range(len(sample)):
+                rank = kept_ranks[item]
+                sample[np.uint64(size)], kept_ranks[np.uint64(size)] = sample[item], rank
+                size += rank >= min_rank
+    state[0], state[1] = size, min_rank
+
+
 @compile_kernel(
     "void(float32[:, ::1], int64[::1], uint8[::1], float32[:, ::1], uint8[:, ::1], int64[:, ::1])"
 )
@@ -85,21 +109,29 @@ def _extend_samples(
     sample_ranks: Bytes,
     states: Int64Array,
 ) -> None:
-    """Append the values of rows, and thin a sample whenever it is full."""
     for column in range(len(values)):
-        sample, kept_ranks = samples[column], sample_ranks[column]
-        size, min_rank = states[column, 0], states[column, 1]
-        for index in range(len(rows)):
-            value, rank = values[column, np.uint64(rows[index])], ranks[index]
-            sample[np.uint64(size)], kept_ranks[np.uint64(size)] = value, rank
-            size += (rank >= min_rank) & (not np.isnan(value))
-            while size == len(sample):
-                min_rank, size = min_rank + 1, 0
-                for item in range(len(sample)):
-                    rank = kept_ranks[item]
-                    sample[np.uint64(size)], kept_ranks[np.uint64(size)] = sample[item], rank
-                    size += rank >= min_rank
-        states[column, 0], states[column, 1] = size, min_rank
+        _extend_sample(
+            values[column], rows, ranks, samples[column], sample_ranks[column], states[column]
+        )
+
+
+@compile_kernel(
+    "void(float32[::1], int64[::1], uint8[::1], int64[::1], float32[:, ::1], uint8[:, ::1],"
+    " int64[:, ::1])"
+)
+def _extend_ragged_samples(
+    values: Float32Array,
+    rows: Int64Array,
+    ranks: Bytes,
+    offsets: Int64Array,
+    samples: Float32Array,
+    sample_ranks: Bytes,
+    states: Int64Array,
+) -> None:
+    for column in range(len(states)):
+        start, stop = offsets[column], offsets[column + 1]
+        sample, kept_ranks, state = samples[column], sample_ranks[column], states[column]
+        _extend_sample(values, rows[start:stop], ranks[start:stop], sample, kept_ranks, state)
 
 
 class LevelTables:
@@ -114,6 +146,13 @@ class LevelTables:
     def write_levels(self, values: Float32Array, levels: Int8Array) -> None:
         """values is indexed by column and row, and levels by row and column."""
         _find_levels(values, self._coarse_edges, self._edges, self._levels, levels)
+
+
+def select_ranked_rows(indices: Int64Array, min_rank: int) -> tuple[Int64Array, Bytes]:
+    """Return the positions of the global indices that have at least min_rank, and their ranks."""
+    rows, ranks = np.empty(len(indices), np.int64), np.empty(len(indices), np.uint8)
+    row_count = _select_rows(indices, min_rank, rows, ranks)
+    return rows[:row_count], ranks[:row_count]
 
 
 def _allocate_samples(column_count: int, size: int) -> tuple[Float32Array, Bytes]:
@@ -142,15 +181,23 @@ class QuantileSampler:
 
     def add_values(self, values: Float32Array, indices: Int64Array) -> None:
         """Add values, by column and row, whose rows have these global indices."""
-        rows, ranks = np.empty(len(indices), np.int64), np.empty(len(indices), np.uint8)
-        row_count = _select_rows(indices, self._states[:, 1].min(initial=64), rows, ranks)
+        rows, ranks = select_ranked_rows(indices, self._states[:, 1].min(initial=64))
         for lock, columns in self._locks:
             with lock:
-                samples = self._reserve_samples(columns, row_count)
-                states = self._states[columns]
-                _extend_samples(
-                    values[columns], rows[:row_count], ranks[:row_count], *samples, states
-                )
+                samples = self._reserve_samples(columns, len(rows))
+                _extend_samples(values[columns], rows, ranks, *samples, self._states[columns])
+
+    def add_ranked_values(self, values: Float32Array, ranks: Bytes, offsets: Int64Array) -> None:
+        """Add to each column i the values from offsets[i] to offsets[i + 1]."""
+        rows, row_count = np.arange(len(values)), int(np.diff(offsets).max())
+        for lock, columns in self._locks:
+            with lock:
+                state = *self._reserve_samples(columns, row_count), self._states[columns]
+                _extend_ragged_samples(values, rows, ranks, offsets[columns.start :], *state)
+
+    def get_rank(self, column: int) -> int:
+        """Return the lowest rank that the column's sample still keeps."""
+        return int(self._states[column, 1])
 
     def _reserve_samples(self, columns: slice, row_count: int) -> tuple[Float32Array, Bytes]:
         """Return the values and ranks of columns, with room for row_count more or at full size."""

@@ -45,10 +45,15 @@ class WeightRounding:
             return
         errors = abs(np.rint(scaled) - scaled) / scaled
         sums = np.bincount(labels, None, 2), np.bincount(labels, np.rint(errors * _ERROR_UNIT), 2)
+        extremes = np.array([scaled.min(), scaled.max(), errors.max()])
+        self.add_errors(np.array(sums, np.int64), extremes)
+
+    def add_errors(self, sums: np.ndarray, extremes: np.ndarray) -> None:
+        """Add these attributes of another instance."""
         with self._lock:
-            self.sums += np.array(sums, np.int64)
-            self.extremes[0] = min(self.extremes[0], scaled.min())
-            self.extremes[1:] = np.maximum(self.extremes[1:], [scaled.max(), errors.max()])
+            self.sums += sums
+            self.extremes[0] = min(self.extremes[0], extremes[0])
+            self.extremes[1:] = np.maximum(self.extremes[1:], extremes[1:])
 
     def check_errors(self, spelling: str, weight_scale: float, warn: Warn) -> None:
         smallest, largest, largest_error = self.extremes.tolist()

@@ -19,6 +19,17 @@ def get_text_buffers(texts: pa.Array) -> tuple[Int64Array, Bytes]:
     )
 
 
+def export_texts(texts: pa.Array) -> tuple[Int64Array, Bytes]:
+    """Like get_text_buffers, without the bytes outside a slice. A null becomes an empty text."""
+    offsets, content = get_text_buffers(texts.fill_null("") if texts.null_count else texts)
+    return offsets - offsets[0], content[offsets[0] : offsets[-1]]
+
+
+def import_texts(offsets: Int64Array, content: Bytes) -> pa.Array:
+    buffers = [None, pa.py_buffer(offsets), pa.py_buffer(content)]
+    return pa.Array.from_buffers(pa.large_string(), len(offsets) - 1, buffers)
+
+
 def is_utf8(content: Bytes) -> bool:
     buffers = [None, pa.py_buffer(np.array([0, len(content)], np.int64)), pa.py_buffer(content)]
     try:

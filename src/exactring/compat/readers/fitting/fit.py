@@ -22,7 +22,6 @@ from exactring.ingest.fit.checks.sentinels import Sentinels, find_sentinels
 from exactring.ingest.fit.columns import add_value_range, choose_vocabulary, encode_vocabulary
 from exactring.ingest.fit.diagnosis import build_sentinel_error
 from exactring.ingest.fit.inference import KindProfiles
-from exactring.ingest.fit.parsed_rows import ParsedRows
 from exactring.ingest.fit.quantiles import QuantileSampler, fit_levels
 from exactring.ingest.fit.vocabularies.key_counts import (
     CountedKeys,
@@ -30,6 +29,7 @@ from exactring.ingest.fit.vocabularies.key_counts import (
     select_frequent_keys,
 )
 from exactring.ingest.keys.key_hashes import hash_keys
+from exactring.ingest.scan.parsed_rows import ParsedRows
 from exactring.job.arrays import Int32Array
 from exactring.system.files import write_durably
 

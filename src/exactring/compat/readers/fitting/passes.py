@@ -10,12 +10,12 @@ import pyarrow as pa
 from exactring.compat.readers.checkpoints import Checkpoints
 from exactring.compat.readers.exclusions.key_columns import format_keys
 from exactring.compat.readers.fitting.prepare_input import PrepareInput
+from exactring.compat.readers.fitting.row_cache import RowCache
 from exactring.compat.readers.fitting.schema import Schema
 from exactring.ingest.fit.checks.kind_checks import check_for_codes
-from exactring.ingest.fit.parsed_rows import ParsedRows, RowCache
 from exactring.ingest.original import IncludedRows
+from exactring.ingest.scan.parsed_rows import ParsedRows
 from exactring.ingest.sources.chunk import Chunk
-from exactring.ingest.sources.lines import join_lines
 
 Result = TypeVar("Result")
 
@@ -95,5 +95,4 @@ class Passes:
         if keys and chunk.row_count < len(is_included):  # an excluded row has an empty line
             positions = pa.array(np.cumsum(is_included) - 1, mask=~is_included)
             keys = [texts.take(positions) for texts in keys]
-        key_lines = [np.frombuffer(join_lines(texts), np.uint8) for texts in keys]
-        return ParsedRows(chunk.first_index, is_included, features, labels, weights, key_lines)
+        return ParsedRows(chunk.first_index, is_included, features, labels, weights, keys)

@@ -1,11 +1,9 @@
 """Reusing the features of an earlier dataset, as a warm start needs."""
 
-import re
 from collections.abc import Iterator
 from contextlib import closing
 from dataclasses import replace
 from pathlib import Path
-from typing import Any
 
 import msgspec
 import numpy as np
@@ -17,18 +15,13 @@ from exactring.compat.readers.fitting.passes import Passes
 from exactring.compat.readers.fitting.prepare_input import PrepareInput
 from exactring.compat.readers.fitting.schema import Schema
 from exactring.compat.readers.fitting.vocabulary_update import VocabularyUpdater
-from exactring.datasets.bundle_files import BundleFiles, is_bundle
+from exactring.datasets.bundle_files import BundleFiles
 from exactring.datasets.manifest import (
-    INDEX_NAME,
-    MANIFEST_NAME,
     RESERVED_CATEGORY_COUNT,
-    Preprocessing,
     ValueRules,
     get_vocabulary_name,
-    read_manifest,
     read_vocabulary_file,
 )
-from exactring.datasets.stored_distributions import DISTRIBUTIONS_NAME
 from exactring.datasets.stored_exclusions import (
     EXCLUSIONS_NAME,
     StoredExclusion,
@@ -39,110 +32,62 @@ from exactring.datasets.stored_exclusions import (
     read_bundle_lineage,
     read_dataset_exclusions,
 )
-from exactring.datasets.stored_lineage import LINEAGE_NAME, DatasetLineage, read_dataset_lineage
+from exactring.datasets.stored_lineage import read_dataset_lineage
 from exactring.datasets.stored_notation import (
     NOTATION_NAME,
     ExclusionReading,
-    copy_date_rules,
     read_notation,
 )
 from exactring.errors import InputError
-from exactring.ingest.distributions.histograms import read_histograms
 from exactring.ingest.encode.encoder import get_feature_kinds, read_vocabulary
 from exactring.ingest.fit.vocabularies.key_counts import KeyCounter
 from exactring.ingest.lineage import describe_filter
 from exactring.ingest.options import (
-    DEFAULT_MAX_CATEGORIES,
-    DEFAULT_MIN_CATEGORY_COUNT,
     PrepareOptions,
     normalize_name,
 )
-from exactring.ingest.training_profile import TrainingProfile
-from exactring.ingest.values.text import get_text_rules
+from exactring.ingest.parent_files import ParentFiles
 from exactring.job.arrays import Int64Array
 from exactring.system.decoding import DECODE_ERRORS
 from exactring.system.files import write_durably
-
-_BUNDLE_SUBDIRECTORY = "preprocessing"
-_VOCABULARY_DEFAULTS = {
-    "min_category_count": DEFAULT_MIN_CATEGORY_COUNT,
-    "max_categories": DEFAULT_MAX_CATEGORIES,
-}
 
 
 class _JobExclusions(msgspec.Struct):
     exclusions: tuple[msgspec.Raw, ...] = ()
 
 
-class StoredFeatures:
+class StoredFeatures(ParentFiles):
     """The preprocessing of the dataset or bundle in directory."""
 
     def __init__(self, directory: Path) -> None:
-        has_subdirectory = (directory / _BUNDLE_SUBDIRECTORY).is_dir()
-        self._directory = directory / _BUNDLE_SUBDIRECTORY if has_subdirectory else directory
-        self._is_in_bundle = has_subdirectory or (
-            directory.name == _BUNDLE_SUBDIRECTORY and is_bundle(directory.parent)
-        )
-        if self._is_in_bundle:  # the manifest has the hashes of the vocabularies
-            files = BundleFiles(self._directory.parent)
-            for name in (MANIFEST_NAME, NOTATION_NAME, DISTRIBUTIONS_NAME):
-                files.read_optional_file(f"{self._directory.name}/{name}")
-        self._manifest = read_manifest(self._directory)
-        required_name = INDEX_NAME if self._manifest.format_version == 1 else LINEAGE_NAME
-        paths = directory / required_name, directory / EXCLUSIONS_NAME
-        if not (self._is_in_bundle or any(path.exists() for path in paths)):
-            raise InputError(
-                f"--preprocessing {directory} has no {required_name}, so it may lack its "
-                "exclusions too; pass a complete dataset or bundle"
-            )
-        self.preprocessing: Preprocessing = self._manifest.preprocessing
-        self.notation = read_notation(self._directory)
-        if self._manifest.format_version > 2 and not (self._directory / NOTATION_NAME).exists():
+        super().__init__(directory)
+        self.notation = read_notation(self.directory)
+        if self.manifest.format_version > 2 and not (self.directory / NOTATION_NAME).exists():
             raise InputError(
                 f"--preprocessing {directory} has no {NOTATION_NAME}, which says how its keys and "
                 "exclusions are read; pass a complete dataset or bundle"
             )
-        histograms = read_histograms(self._directory, self._manifest)
-        self.profile = TrainingProfile(self._manifest, histograms)
 
     def adopt_options(self, options: PrepareOptions, rules: ValueRules) -> PrepareOptions:
         """Refuse options that contradict the stored features, and default the others to theirs."""
-        stored, format_version = self.preprocessing, self._manifest.format_version
+        stored, format_version = self.preprocessing, self.manifest.format_version
         if options.format_version and (options.format_version == 1) != (format_version == 1):
             raise InputError(
                 f"--format-version {options.format_version} contradicts --preprocessing "
-                f"{self._directory}, which has format {format_version}"
+                f"{self.directory}, which has format {format_version}"
             )
         if format_version == 1:  # the later formats encode records alike
             options = replace(options, format_version=1)
-        # A later dataset may have another --weight-scale.
-        expected = copy_date_rules(self.notation.date_rules or stored.rules, stored.rules)
-        expected = msgspec.structs.replace(expected, weight_scale=msgspec.UNSET)
-        actual = msgspec.structs.replace(rules, weight_scale=msgspec.UNSET)
-        if get_text_rules(actual) not in (ValueRules(), get_text_rules(expected)):
-            raise InputError(f"{self._directory} was prepared with {expected}, not {actual}")
-        numeric = {column.name for column in stored.numeric_columns}
-        categorical = {column.name for column in stored.categorical_columns}
-        unused = {options.label, options.weight or options.label, *options.ignore}
-        conflicts = (
-            (set(map(normalize_name, options.numeric)) - numeric)
-            | (set(map(normalize_name, options.categorical)) - categorical)
-            | (set(map(normalize_name, unused)) & (numeric | categorical))
-        )
-        if conflicts:
-            raise InputError(f"columns {sorted(conflicts)} have other roles in {self._directory}")
-        if not options.positive_labels and normalize_name(options.label) == stored.label:
-            options = replace(options, positive_labels=stored.positive_labels)
-        return self._adopt_vocabulary_limits(self._adopt_roles(options))
+        return self.adopt_columns(options, rules, self.notation.date_rules or stored.rules)
 
     def list_exclusions(
         self, options: PrepareOptions, rules: ValueRules, reader_version: int
     ) -> StoredExclusions:
         """Return the stored exclusions by value that options do not lift, for reader_version."""
-        if self._is_in_bundle:
+        if self.is_in_bundle:
             stored, repeated = self._read_bundle_exclusions(), set[str]()
         else:
-            stored = read_dataset_exclusions(self._directory)
+            stored = read_dataset_exclusions(self.directory)
             repeated = self._list_repeated_columns(options, stored)
         if reader_version > 3 and self._has_unrecorded_format_1_exclusions(stored):
             unrecorded = StoredExclusion(column=ANY_COLUMN, kind="unrecorded")
@@ -156,44 +101,32 @@ class StoredFeatures:
                 f"{name!r} are missing; restore the dataset's {EXCLUSIONS_NAME}"
             )
         # A job read its values by the kinds of the key columns.
-        keys = {c.name: ExclusionReading(kind=c.kind) for c in self._manifest.key_columns if c.kind}
+        keys = {c.name: ExclusionReading(kind=c.kind) for c in self.manifest.key_columns if c.kind}
         notation = msgspec.structs.replace(self.notation, exclusion_readings=keys | readings)
         lineage = self._read_lineage()
         stored_version = lineage.dialect.get("reader_version", 1) if lineage else 1
-        is_released = stored_version in (1, 2, 3) and self._manifest.format_version < 3
+        is_released = stored_version in (1, 2, 3) and self.manifest.format_version < 3
         return carry_exclusions(
             stored, options, rules, notation, repeated, is_released, reader_version
         )
 
     def build_schema(self, data: PrepareInput) -> Schema:
-        """If the input lacks a column that only the stored options name, say how to drop it."""
-        try:
+        with self.explain_missing_columns(data.selector.column_names):
             return Schema(data, get_feature_kinds(self.preprocessing))
-        except InputError as error:
-            names = {*self._list_key_names(), self.preprocessing.weight}
-            for name in sorted(filter(None, {*names, *data.selector.column_names})):
-                if re.search(f"(no column|nor) {re.escape(repr(name))}", str(error)):
-                    options = [f"--ignore {name}"] if name in names else []
-                    options += [f"--lift-exclusion {name}"] * (name in data.selector.column_names)
-                    raise InputError(
-                        f"{error}. To go on without this column of --preprocessing, pass "
-                        f"{' '.join(options)}"
-                    ) from error
-            raise
 
     def update_columns(self, passes: Passes, directory: Path, spill_path: Path) -> FittedColumns:
         """Write the vocabularies to directory, and count the records of passes."""
-        data, stored, manifest = passes.data, self.preprocessing, self._manifest
+        data, stored, manifest = passes.data, self.preprocessing, self.manifest
         excluded_count = manifest.record_count - manifest.included_count
         is_unchecked = manifest.format_version == 1 and data.reader_version < 4
         if is_unchecked and excluded_count and not data.selector.column_names:
             data.warn(
-                f"{self._directory} excludes {excluded_count} records, but format 1 does not say "
+                f"{self.directory} excludes {excluded_count} records, but format 1 does not say "
                 "by which options; pass any exclusions by value once more"
             )
         if is_unchecked and self._has_unrecorded_job_exclusions():
             data.warn(
-                f"the job of {self._directory.parent} has exclusions, but its release did not "
+                f"the job of {self.directory.parent} has exclusions, but its release did not "
                 "store their values; pass any exclusions by value once more"
             )
         if data.options.keep_vocabularies:
@@ -202,7 +135,7 @@ class StoredFeatures:
             updater = VocabularyUpdater(
                 data,
                 stored.categorical_columns,
-                self._directory,
+                self.directory,
                 counter,
                 self.profile.split_histograms,
             )
@@ -223,20 +156,20 @@ class StoredFeatures:
             name = get_vocabulary_name(index)
             positions = pc.index_in(
                 read_vocabulary(directory / name, column),
-                read_vocabulary(self._directory / name, stored),
+                read_vocabulary(self.directory / name, stored),
             )
             categories = pc.add(positions, RESERVED_CATEGORY_COUNT).fill_null(-1)
             yield np.append(range(RESERVED_CATEGORY_COUNT), categories)
 
     def _read_bundle_exclusions(self) -> StoredExclusions:
-        stored = read_bundle_exclusions(self._directory.parent)
-        if self._manifest.format_version == 1 or not self._has_unrecorded_job_exclusions():
+        stored = read_bundle_exclusions(self.directory.parent)
+        if self.manifest.format_version == 1 or not self._has_unrecorded_job_exclusions():
             return stored
         added = (StoredExclusion(column=name, kind="unrecorded") for name in self._list_key_names())
         return StoredExclusions(items=merge_exclusions([*stored.items, *added]))
 
     def _has_unrecorded_format_1_exclusions(self, stored: StoredExclusions) -> bool:
-        manifest = self._manifest
+        manifest = self.manifest
         if manifest.format_version > 1:
             return False
         has_excluded_records = manifest.included_count < manifest.record_count
@@ -246,7 +179,7 @@ class StoredFeatures:
 
     def _may_have_only_job_items(self, stored: StoredExclusions) -> bool:
         """The bundles of earlier releases do not say which items are those of the job."""
-        if not self._is_in_bundle or stored.lift_count or stored.lifted_columns:
+        if not self.is_in_bundle or stored.lift_count or stored.lifted_columns:
             return False
         if stored.job_items:
             return not list_dataset_items(stored)
@@ -255,15 +188,15 @@ class StoredFeatures:
 
     def _has_unrecorded_job_exclusions(self) -> bool:
         """The releases without reader versions kept only the indices of a job's exclusions."""
-        if not (self._is_in_bundle and self._manifest.key_columns):
+        if not (self.is_in_bundle and self.manifest.key_columns):
             return False
-        lineage = read_bundle_lineage(self._directory.parent)
+        lineage = read_bundle_lineage(self.directory.parent)
         if lineage.exclusions or (lineage.dataset and "reader_version" in lineage.dataset.dialect):
             return False
         return self._has_job_exclusions()
 
     def _has_job_exclusions(self) -> bool:
-        directory = self._directory.parent
+        directory = self.directory.parent
         try:
             job = msgspec.json.decode(
                 BundleFiles(directory).read_file("job.json"), type=_JobExclusions
@@ -274,7 +207,7 @@ class StoredFeatures:
 
     def _list_repeated_columns(self, options: PrepareOptions, stored: StoredExclusions) -> set[str]:
         """Return the columns for which options has each filter that the lineage has a hash of."""
-        lineage = read_dataset_lineage(self._directory)
+        lineage = read_dataset_lineage(self.directory)
         if lineage is None or all(item.kind != "unrecorded" for item in stored.items):
             return set()
         given = [describe_filter(item) for item in options.excluded_filters]
@@ -285,43 +218,11 @@ class StoredFeatures:
         absent = {str(item["column"]) for item in recorded if item not in given}
         return {str(item["column"]) for item in recorded} - absent
 
-    def _read_lineage(self) -> DatasetLineage | None:
-        if self._is_in_bundle:
-            return read_bundle_lineage(self._directory.parent).dataset
-        return read_dataset_lineage(self._directory)
-
-    def _list_key_names(self) -> list[str]:
-        return [column.name for column in self._manifest.key_columns]
-
-    def _adopt_roles(self, options: PrepareOptions) -> PrepareOptions:
-        """Default the weight and the keys to the stored ones that options do not ignore."""
-        ignored, weight = set(map(normalize_name, options.ignore)), self.preprocessing.weight
-        names = {*self._list_key_names(), weight}
-        return replace(
-            options,
-            weight=options.weight or (None if weight in ignored else weight),
-            keys=options.keys or [name for name in self._list_key_names() if name not in ignored],
-            # The input need not have such a column any more.
-            ignore=[name for name in options.ignore if normalize_name(name) not in names],
-        )
-
-    def _adopt_vocabulary_limits(self, options: PrepareOptions) -> PrepareOptions:
-        """Only the lineage has the limits, which keep rare keys out of the model."""
-        lineage = self._read_lineage()
-        limits: dict[str, Any] = {
-            name: lineage.options[name]
-            for name, default in _VOCABULARY_DEFAULTS.items()
-            if lineage
-            and getattr(options, name) == default
-            and isinstance(lineage.options.get(name), int)
-        }
-        return replace(options, **limits)
-
     def _copy_columns(self, passes: Passes, directory: Path) -> FittedColumns:
         stored = self.preprocessing
         for index, column in enumerate(stored.categorical_columns):
             name = get_vocabulary_name(index)
-            content = read_vocabulary_file(self._directory / name, column)
+            content = read_vocabulary_file(self.directory / name, column)
             write_durably(directory / name, content)
         record_count = passes.run_first_pass(lambda rows: None, None)
         return FittedColumns(record_count, stored.numeric_columns, stored.categorical_columns)

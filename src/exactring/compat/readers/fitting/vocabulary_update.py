@@ -3,7 +3,6 @@
 A stored key that the input does not mention stays, because the input may hold only new records.
 """
 
-import hashlib
 from collections import defaultdict
 from dataclasses import replace
 from pathlib import Path
@@ -28,29 +27,26 @@ from exactring.datasets.manifest import (
     get_vocabulary_name,
 )
 from exactring.datasets.stored_exclusions import merge_exclusions
-from exactring.errors import InputError
-from exactring.ingest.distributions.calendar_ranges import are_period_keys
-from exactring.ingest.distributions.drift import exceeds_refusal_limit
 from exactring.ingest.distributions.histograms import ColumnHistograms
 from exactring.ingest.encode.encoder import read_vocabulary
-from exactring.ingest.fit.parsed_rows import ParsedRows
+from exactring.ingest.fit.columns import encode_vocabulary
 from exactring.ingest.fit.vocabularies.key_counts import (
     CountedKeys,
     KeyCounter,
+    count_valid_keys,
     keep_most_frequent,
     select_frequent_keys,
 )
+from exactring.ingest.fit.vocabularies.stored import list_leading_lines, refuse_respelling
 from exactring.ingest.fit.vocabularies.vocabulary import Vocabularies
 from exactring.ingest.keys.key_hashes import hash_keys
 from exactring.ingest.options import normalize_name
-from exactring.ingest.sources.chunk import Chunk, Column, Mask
-from exactring.ingest.sources.lines import join_lines
+from exactring.ingest.scan.parsed_rows import ParsedRows
+from exactring.ingest.sources.chunk import Chunk, Mask
 from exactring.ingest.values.dates import list_date_formats
-from exactring.ingest.values.text import build_text_array, encode_texts, get_canonicalizer
+from exactring.ingest.values.text import build_text_array, get_canonicalizer
 from exactring.job.arrays import Int32Array
 from exactring.system.files import write_durably
-
-_LEADING_KEY_COUNT = 8  # a vocabulary starts with the most frequent keys of its cold start
 
 
 class VocabularyUpdater:
@@ -85,7 +81,7 @@ class VocabularyUpdater:
     def add_included(self, rows: ParsedRows) -> None:
         features = rows.features
         categories = self._mark_keys(features.keys, features.key_columns, self._is_included)
-        self._included_counts.append(len(rows.labels))
+        self._included_counts.append(len(rows.targets))
         if self._are_hashed and (is_new := categories == OTHER_CATEGORY).any():
             self._counter.add_features(
                 features._replace(
@@ -102,7 +98,7 @@ class VocabularyUpdater:
     def add_excluded(self, chunk: Chunk) -> None:
         chunk = replace(chunk, notation=chunk.notation.copy_without_history())
         for index, column in enumerate(self._columns):
-            keys = _list_valid_keys(chunk.get_column(column.name, self._data.rules))
+            keys, _ = count_valid_keys(chunk.get_column(column.name, self._data.rules))
             self._mark_keys(keys, np.full(len(keys), index, np.int32), self._is_excluded)
 
     def write_vocabularies(self, directory: Path) -> tuple[CategoricalColumn, ...]:
@@ -137,22 +133,13 @@ class VocabularyUpdater:
         kept = lines.filter(~is_erased)
         free_count = max(0, self._data.options.max_categories - len(kept))
         added = keep_most_frequent(new.frequent, free_count)
-        leading = [*range(min(_LEADING_KEY_COUNT, len(lines)))]
-        if histograms := self._histograms:
-            keys = histograms.list_frequent_keys(
-                histograms.numeric_count + index, _LEADING_KEY_COUNT
-            )
-            leading += [key - RESERVED_CATEGORY_COUNT for key in keys]
-        if not (is_included | is_erased)[leading].all():
-            self._refuse_respelling(column, added)
+        leading, total = list_leading_lines(self._histograms, index), sum(self._included_counts)
+        allowed_names = self._data.options.allow_unknown
+        refuse_respelling(column, leading, is_included | is_erased, added, total, allowed_names)
         added_lines = hash_column_keys(column.name, added["key"].combine_chunks())
-        content = join_lines(pa.concat_arrays([kept, added_lines]))
+        written, content = encode_vocabulary(column.name, pa.concat_arrays([kept, added_lines]))
         write_durably(directory / get_vocabulary_name(index), content)
-        return msgspec.structs.replace(
-            column,
-            cardinality=RESERVED_CATEGORY_COUNT + len(kept) + len(added),
-            vocabulary_hash=hashlib.sha256(content).hexdigest(),
-        )
+        return msgspec.structs.replace(written, unknown_share=column.unknown_share)
 
     def _match_exclusions(self, column: CategoricalColumn, lines: pa.Array) -> Mask:
         """Find the keys that an exclusion names, whose records the input may no longer have."""
@@ -182,29 +169,3 @@ class VocabularyUpdater:
         )
         is_named = StoredMatcher(merge_exclusions([named])[0]).match_hashes(hashes)
         return masks["text"] | is_named | (masks["folded"] & ~masks["distinct"])
-
-    def _refuse_respelling(self, column: CategoricalColumn, added: pa.Table) -> None:
-        """Many values with new keys, while a leading key is gone, suggest Rent for RENT."""
-        count, total = int(added["count"].to_numpy().sum()), sum(self._included_counts)
-        is_allowed = column.name in map(normalize_name, self._data.options.allow_unknown)
-        if (
-            exceeds_refusal_limit(count, total, column.unknown_share or 0.0)
-            and not is_allowed
-            and not are_period_keys(added["key"][:_LEADING_KEY_COUNT].to_pylist())
-        ):
-            raise InputError(
-                f"column {column.name!r}: {count} of {total} values are new keys, such as "
-                f"{added['key'][0].as_py()!r}, and a frequent key of training no longer occurs. "
-                "Check the spelling against the training files, or pass --allow-unknown COLUMN"
-            )
-
-
-def _list_valid_keys(column: Column) -> pa.Array:
-    """An excluded record may have cells that are not text; no vocabulary has those."""
-    try:
-        return encode_texts(column)[0].drop_null()
-    except InputError:
-        if len(column.cells) == 1:
-            return build_text_array([])
-        halves = np.array_split(np.arange(len(column.cells)), 2)
-        return pa.concat_arrays([_list_valid_keys(column.take_rows(rows)) for rows in halves])

@@ -18,14 +18,15 @@ from exactring.datasets.manifest import (
     get_keys_name,
 )
 from exactring.datasets.pages import pack_records, plan_pages
-from exactring.ingest.distributions.sample_indices import choose_sample_indices
+from exactring.ingest.distributions.sample_indices import choose_sample_indices, take_sample
 from exactring.ingest.encode.encoder import Encoder
 from exactring.ingest.encode.part_commit import write_bitmap
 from exactring.ingest.encode.records_file import RecordsFile
 from exactring.ingest.fit.checks.label_leaks import SAMPLE_ROW_COUNT
-from exactring.ingest.fit.parsed_rows import ParsedRows
 from exactring.ingest.keys.selected_records import SelectedRecords
+from exactring.ingest.scan.parsed_rows import ParsedRows
 from exactring.ingest.sources.chunk import Mask
+from exactring.ingest.sources.lines import join_lines
 from exactring.job.arrays import Batch, Bytes, Int64Array
 from exactring.system.files import open_output, sync_file, write_durably
 
@@ -117,23 +118,20 @@ class DatasetWriter:
 
     def _encode_rows(self, rows: ParsedRows) -> _EncodedChunk:
         batch = self._encoder.encode_features(rows.features)
-        batch = batch._replace(labels=rows.labels, weights=rows.weights)
+        batch = batch._replace(labels=rows.targets, weights=rows.weights)
         records = pack_records(self._layout, batch)
-        sample = self._sample_indices - rows.first_index
-        sample = sample[slice(*np.searchsorted(sample, [0, len(rows.is_included)]))]
         if len(records) < len(rows.is_included):  # excluded rows keep their index and nothing else
             included_records = records
             records = np.zeros((len(rows.is_included), self._layout.record_bytes), np.uint8)
             records[rows.is_included] = included_records
-            sample = (rows.is_included.cumsum() - 1)[sample[rows.is_included[sample]]]
         return _EncodedChunk(
             records,
-            int(np.count_nonzero(rows.labels)),
+            int(np.count_nonzero(rows.targets)),
             rows.first_index,
             ~rows.is_included,
-            rows.key_lines,
-            np.bincount(rows.labels, rows.weights, 2).astype(np.int64),
-            Batch._make(array[sample] for array in batch),
+            [np.frombuffer(join_lines(texts), np.uint8) for texts in rows.keys],
+            np.bincount(rows.targets, rows.weights, 2).astype(np.int64),
+            take_sample(batch, rows.first_index, rows.is_included, self._sample_indices),
         )
 
 

@@ -11,16 +11,18 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from exactring.engines.parallel import OrderedPool
+from exactring.errors import InputError
 from exactring.ingest.features import Features
 from exactring.ingest.fit.vocabularies.vocabulary import assign_partitions, index_keys
-from exactring.ingest.sources.chunk import convert_to_numpy
+from exactring.ingest.sources.chunk import Column, convert_to_numpy
 from exactring.ingest.sources.lines import get_text_buffers
+from exactring.ingest.values.text import build_text_array, encode_texts
 from exactring.job.arrays import Int32Array, Int64Array
 from exactring.system.files import open_output
 
 MAX_PENDING_KEY_COUNT = 1 << 18
 _MAX_PENDING_BATCH_COUNT = 256
-_PARTITION_COUNT = 16
+PARTITION_COUNT = 16
 _MAX_WHOLE_READ_BYTES = 16 << 20
 _SCHEMA = pa.schema({"key": pa.large_string(), "column": pa.int32(), "count": pa.int64()})
 _READ_OPTIONS = pa.ipc.IpcReadOptions(use_threads=False)
@@ -34,7 +36,7 @@ class KeyCounter:
     """
 
     def __init__(self, spill_path: Path, depth: int = 0) -> None:
-        self._paths = [Path(f"{spill_path}-{index}") for index in range(_PARTITION_COUNT)]
+        self._paths = [Path(f"{spill_path}-{index}") for index in range(PARTITION_COUNT)]
         self._depth = depth
         self._pending_lock, self._spill_lock = threading.Lock(), threading.Lock()
         self._pending: list[pa.RecordBatch] = []
@@ -46,8 +48,7 @@ class KeyCounter:
 
     def export_state(self) -> None:
         """Move all counts to the files, which are the state."""
-        counts, self._pending = _merge_counts(self._pending), []
-        self._spill_counts(counts)
+        self._spill_pending()
         for writer in self._writers:
             writer.flush()
 
@@ -56,9 +57,9 @@ class KeyCounter:
 
     def add_features(self, features: Features) -> None:
         counts = features.key_counts.astype(np.int64)
-        self._add_counts(pa.record_batch([features.keys, features.key_columns, counts], _SCHEMA))
+        self.add_counts(build_counts(features.keys, features.key_columns, counts))
 
-    def _add_counts(self, counts: pa.RecordBatch) -> None:
+    def add_counts(self, counts: pa.RecordBatch) -> None:
         with self._pending_lock:
             self._pending.append(counts)
             row_count = sum(map(len, self._pending))
@@ -72,12 +73,17 @@ class KeyCounter:
             with self._pending_lock:
                 self._pending.append(merged)
 
+    def _spill_pending(self) -> None:
+        counts, self._pending = _merge_counts(self._pending), []
+        self._spill_counts(counts)
+
     def _spill_counts(self, counts: pa.RecordBatch) -> None:
         columns = convert_to_numpy(counts["column"])
-        partitions = assign_partitions(counts["key"], columns, self._depth, _PARTITION_COUNT)
-        messages = [
-            part.serialize() for part in _split_counts(counts, partitions, _PARTITION_COUNT)
-        ]
+        partitions = assign_partitions(counts["key"], columns, self._depth, PARTITION_COUNT)
+        self._write_partitions(split_counts(counts, partitions, PARTITION_COUNT))
+
+    def _write_partitions(self, parts: list[pa.RecordBatch]) -> None:
+        messages = [part.serialize() for part in parts]
         with self._spill_lock:
             for path in self._paths[len(self._writers) :]:
                 self._writers.append(self._files.enter_context(open_output(path, "wb")))
@@ -100,7 +106,7 @@ class KeyCounter:
                 reader = pa.ipc.open_stream(file, options=_READ_OPTIONS)
                 is_small = file.size() <= _MAX_WHOLE_READ_BYTES  # then the GIL is released once
                 for counts in reader.read_all().to_batches() if is_small else reader:
-                    counter._add_counts(counts)
+                    counter.add_counts(counts)
             if self._depth > 0:  # a checkpoint may still need the others
                 path.unlink()
             for partition in counter.list_partitions():
@@ -134,9 +140,8 @@ def select_frequent_keys(
             columns, counts = convert_to_numpy(totals["column"]), convert_to_numpy(totals["count"])
             inspect_keys(totals["key"], columns)
             is_frequent = counts >= min_count
-            frequent_columns = columns[is_frequent].astype(np.int16)
-            parts = _split_counts(totals.filter(is_frequent), frequent_columns, column_count)
-            sums = _sum_groups(columns, counts, column_count)
+            parts = split_counts(totals.filter(is_frequent), columns[is_frequent], column_count)
+            sums = sum_groups(columns, counts, column_count)
             sizes = np.bincount(columns, minlength=column_count)
             with lock:
                 distinct_counts[:] += sizes
@@ -145,36 +150,54 @@ def select_frequent_keys(
                     kept[column] += [part] if len(part) > 0 else []
                     kept_counts[column] += len(part)
                     if kept_counts[column] > 2 * max_key_count:
-                        table = keep_most_frequent(_build_table(kept[column]), max_key_count)
+                        table = keep_most_frequent(build_table(kept[column]), max_key_count)
                         kept[column], kept_counts[column] = table.to_batches(), len(table)
 
     list(pool.map_items(add_partition, counter.list_partitions()))
-    columns = map(_build_table, kept), distinct_counts.tolist(), value_counts.tolist()
+    columns = map(build_table, kept), distinct_counts.tolist(), value_counts.tolist()
     return list(map(CountedKeys, *columns))
 
 
-def _build_table(parts: list[pa.RecordBatch]) -> pa.Table:
+def build_counts(keys: pa.Array, columns: Int32Array, counts: Int64Array) -> pa.RecordBatch:
+    return pa.record_batch([keys, columns, counts], _SCHEMA)
+
+
+def count_valid_keys(column: Column) -> tuple[pa.Array, Int64Array]:
+    """Return keys, which may repeat, and their counts. A cell that is no text has no key."""
+    try:
+        keys, codes = encode_texts(column)
+    except InputError:
+        if len(column.cells) == 1:
+            return build_text_array([]), np.zeros(0, np.int64)
+        halves = np.array_split(np.arange(len(column.cells)), 2)
+        parts, counts = zip(*(count_valid_keys(column.take_rows(x)) for x in halves), strict=True)
+        return pa.concat_arrays(parts), np.concatenate(counts)
+    is_valid = convert_to_numpy(keys.is_valid())
+    return keys.filter(is_valid), np.bincount(codes, minlength=len(keys))[is_valid]
+
+
+def build_table(parts: list[pa.RecordBatch]) -> pa.Table:
     return pa.Table.from_batches(parts, _SCHEMA)
 
 
 def _merge_counts(parts: list[pa.RecordBatch]) -> pa.RecordBatch:
     """Return the total of each key, except for the missing ones."""
-    texts, columns, counts = (cells.combine_chunks() for cells in _build_table(parts).columns)
+    texts, columns, counts = (cells.combine_chunks() for cells in build_table(parts).columns)
     _, first_rows = index_keys(texts, convert_to_numpy(columns))
-    totals = _sum_groups(first_rows, convert_to_numpy(counts), len(texts))
+    totals = sum_groups(first_rows, convert_to_numpy(counts), len(texts))
     is_kept = np.logical_and(totals, np.diff(get_text_buffers(texts)[0]))
-    return pa.record_batch([texts, columns, totals], _SCHEMA).filter(is_kept)
+    return build_counts(texts, columns, totals).filter(is_kept)
 
 
-def _sum_groups(groups: np.ndarray, counts: Int64Array, group_count: int) -> Int64Array:
+def sum_groups(groups: np.ndarray, counts: Int64Array, group_count: int) -> Int64Array:
     """The sums are exact below 2**53. Unlike np.add.at, np.bincount releases the GIL."""
     return np.bincount(groups, counts, group_count).astype(np.int64)
 
 
-def _split_counts(
+def split_counts(
     counts: pa.RecordBatch, groups: np.ndarray, group_count: int
 ) -> list[pa.RecordBatch]:
-    counts = counts.take(np.argsort(groups, kind="stable"))
+    counts = counts.take(np.argsort(groups.astype(np.int16), kind="stable"))
     sizes = np.bincount(groups, minlength=group_count)
     starts = np.cumsum(sizes) - sizes
     return list(map(counts.slice, starts.tolist(), sizes.tolist()))

@@ -1,0 +1,147 @@
+"""The dataset or bundle of --preprocessing, and the options that carry over from it."""
+
+import re
+from collections.abc import Collection, Iterator
+from contextlib import contextmanager
+from dataclasses import replace
+from pathlib import Path
+from typing import Any
+
+import msgspec
+
+from exactring.datasets.bundle_files import BundleFiles, is_bundle
+from exactring.datasets.manifest import (
+    INDEX_NAME,
+    MANIFEST_NAME,
+    Preprocessing,
+    ValueRules,
+    read_manifest,
+)
+from exactring.datasets.package import SIDECAR_NAMES
+from exactring.datasets.stored_exclusions import (
+    EXCLUSIONS_NAME,
+    read_bundle_lineage,
+)
+from exactring.datasets.stored_lineage import LINEAGE_NAME, DatasetLineage, read_dataset_lineage
+from exactring.datasets.stored_notation import (
+    copy_date_rules,
+)
+from exactring.errors import InputError
+from exactring.ingest.distributions.histograms import read_histograms
+from exactring.ingest.options import (
+    DEFAULT_MAX_CATEGORIES,
+    DEFAULT_MIN_CATEGORY_COUNT,
+    PrepareOptions,
+    normalize_name,
+)
+from exactring.ingest.training_profile import TrainingProfile
+from exactring.ingest.values.text import get_text_rules
+
+_BUNDLE_SUBDIRECTORY = "preprocessing"
+_VOCABULARY_DEFAULTS = {
+    "min_category_count": DEFAULT_MIN_CATEGORY_COUNT,
+    "max_categories": DEFAULT_MAX_CATEGORIES,
+}
+
+
+class ParentFiles:
+    """directory is a dataset, a bundle or a bundle's preprocessing, of any format."""
+
+    def __init__(self, directory: Path) -> None:
+        has_subdirectory = (directory / _BUNDLE_SUBDIRECTORY).is_dir()
+        self.directory = directory / _BUNDLE_SUBDIRECTORY if has_subdirectory else directory
+        self.is_in_bundle = has_subdirectory or (
+            directory.name == _BUNDLE_SUBDIRECTORY and is_bundle(directory.parent)
+        )
+        if self.is_in_bundle:  # the manifest has the hashes of the vocabularies
+            files = BundleFiles(self.directory.parent)
+            for name in (MANIFEST_NAME, *SIDECAR_NAMES):
+                files.read_optional_file(f"{self.directory.name}/{name}")
+        self.manifest = read_manifest(self.directory)
+        required_name = INDEX_NAME if self.manifest.format_version == 1 else LINEAGE_NAME
+        paths = directory / required_name, directory / EXCLUSIONS_NAME
+        if not (self.is_in_bundle or any(path.exists() for path in paths)):
+            raise InputError(
+                f"--preprocessing {directory} has no {required_name}, so it may lack its "
+                "exclusions too; pass a complete dataset or bundle"
+            )
+        self.preprocessing: Preprocessing = self.manifest.preprocessing
+        histograms = read_histograms(self.directory, self.manifest)
+        self.profile = TrainingProfile(self.manifest, histograms)
+
+    def adopt_columns(
+        self, options: PrepareOptions, rules: ValueRules, date_rules: ValueRules
+    ) -> PrepareOptions:
+        """Refuse options that contradict the stored features, and default the others to theirs.
+
+        rules are those of options, and date_rules has the stored spellings of dates.
+        """
+        stored = self.preprocessing
+        # A later dataset may have another --weight-scale.
+        expected = copy_date_rules(date_rules, stored.rules)
+        expected = msgspec.structs.replace(expected, weight_scale=msgspec.UNSET)
+        actual = msgspec.structs.replace(rules, weight_scale=msgspec.UNSET)
+        if get_text_rules(actual) not in (ValueRules(), get_text_rules(expected)):
+            raise InputError(f"{self.directory} was prepared with {expected}, not {actual}")
+        numeric = {column.name for column in stored.numeric_columns}
+        categorical = {column.name for column in stored.categorical_columns}
+        unused = {options.label, options.weight or options.label, *options.ignore}
+        conflicts = (
+            (set(map(normalize_name, options.numeric)) - numeric)
+            | (set(map(normalize_name, options.categorical)) - categorical)
+            | (set(map(normalize_name, unused)) & (numeric | categorical))
+        )
+        if conflicts:
+            raise InputError(f"columns {sorted(conflicts)} have other roles in {self.directory}")
+        if not options.positive_labels and normalize_name(options.label) == stored.label:
+            options = replace(options, positive_labels=stored.positive_labels)
+        return self._adopt_vocabulary_limits(self._adopt_roles(options))
+
+    @contextmanager
+    def explain_missing_columns(self, compared_names: Collection[str]) -> Iterator[None]:
+        """If the input lacks a column that only the stored options name, say how to drop it."""
+        try:
+            yield
+        except InputError as error:
+            names = {*self._list_key_names(), self.preprocessing.weight}
+            for name in sorted(filter(None, {*names, *compared_names})):
+                if re.search(f"(no column|nor) {re.escape(repr(name))}", str(error)):
+                    options = [f"--ignore {name}"] if name in names else []
+                    options += [f"--lift-exclusion {name}"] * (name in compared_names)
+                    raise InputError(
+                        f"{error}. To go on without this column of --preprocessing, pass "
+                        f"{' '.join(options)}"
+                    ) from error
+            raise
+
+    def _read_lineage(self) -> DatasetLineage | None:
+        if self.is_in_bundle:
+            return read_bundle_lineage(self.directory.parent).dataset
+        return read_dataset_lineage(self.directory)
+
+    def _list_key_names(self) -> list[str]:
+        return [column.name for column in self.manifest.key_columns]
+
+    def _adopt_roles(self, options: PrepareOptions) -> PrepareOptions:
+        """Default the weight and the keys to the stored ones that options do not ignore."""
+        ignored, weight = set(map(normalize_name, options.ignore)), self.preprocessing.weight
+        names = {*self._list_key_names(), weight}
+        return replace(
+            options,
+            weight=options.weight or (None if weight in ignored else weight),
+            keys=options.keys or [name for name in self._list_key_names() if name not in ignored],
+            # The input need not have such a column any more.
+            ignore=[name for name in options.ignore if normalize_name(name) not in names],
+        )
+
+    def _adopt_vocabulary_limits(self, options: PrepareOptions) -> PrepareOptions:
+        """Only the lineage has the limits, which keep rare keys out of the model."""
+        lineage = self._read_lineage()
+        limits: dict[str, Any] = {
+            name: lineage.options[name]
+            for name, default in _VOCABULARY_DEFAULTS.items()
+            if lineage
+            and getattr(options, name) == default
+            and isinstance(lineage.options.get(name), int)
+        }
+        return replace(options, **limits)
