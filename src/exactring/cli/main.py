@@ -23,6 +23,7 @@ from exactring.cli import (
     plan_command,
 )
 from exactring.cli.error_stream import ignore_log_write_errors
+from exactring.cli.repeated_options import SingleValueCommand
 from exactring.cli.standard_streams import discard_unwritable_output, replace_closed_streams
 from exactring.errors import ExactringError
 from exactring.object_store import parse_path
@@ -84,7 +85,7 @@ for _module in (
     audit_commands,
 ):
     for _name, _run_command in _module.COMMANDS.items():
-        app.command(_name)(_accept_object_paths(_run_command))
+        app.command(_name, cls=SingleValueCommand)(_accept_object_paths(_run_command))
 
 
 def _run_application() -> None:
