@@ -114,7 +114,7 @@ def test_the_documented_code_scores_raw_columns_like_predict(tmp_path, version):
 def test_code_for_format_1_cannot_read_level_tables_wrongly(tmp_path):
     path = tmp_path / "float.safetensors"
     for name, expected_layer in (("loans", "output"), ("version-2", "logit")):
-        export_float_model(Path(__file__).parent / "golden" / name / "bundle", path)
+        export_float_model(Path(__file__).parents[1] / "audit" / "golden" / name / "bundle", path)
         with safe_open(path, "np") as file:
             names = {"output.weight", "logit.weight"} & set(file.keys())
         assert names == {f"{expected_layer}.weight"}

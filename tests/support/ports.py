@@ -1,28 +1,30 @@
 """Loopback ports for servers that cannot bind port 0 and report the result."""
 
 import itertools
-import os
 import secrets
 import socket
-from contextlib import suppress
+from collections import deque
 
-
-def _list_own_ports():
-    """Each xdist worker has its own, because a port is unbound until its server starts."""
-    worker_index = int(os.environ.get("PYTEST_XDIST_WORKER", "gw0").removeprefix("gw"))
-    worker_count = int(os.environ.get("PYTEST_XDIST_WORKER_COUNT", "1"))
-    ports = range(20_000 + worker_index, 32_000, worker_count)
-    return secrets.SystemRandom().sample(ports, len(ports))
-
-
-_candidate_ports = itertools.cycle(_list_own_ports())
+_PORTS = range(20_000, 32_000)  # below the ephemeral range, so no outgoing connection takes one
+_MAX_RESERVATION_COUNT = 128
+_candidate_ports = itertools.cycle(secrets.SystemRandom().sample(_PORTS, len(_PORTS)))
+_reservations = deque()
 
 
 def find_free_ports(port_count):
-    """Return ports below the ephemeral range, where no outgoing connection can take them."""
-    ports = set()
+    """A TCP port is unbound while its server is down, so its UDP twin keeps other tests away."""
+    ports = []
+    while len(_reservations) > _MAX_RESERVATION_COUNT:
+        _reservations.popleft().close()
     while len(ports) < port_count:
-        port = next(_candidate_ports)
-        with suppress(OSError), socket.create_server(("127.0.0.1", port)):
-            ports.add(port)
-    return list(ports)
+        address = "127.0.0.1", next(_candidate_ports)
+        reservation = socket.socket(type=socket.SOCK_DGRAM)
+        try:
+            reservation.bind(address)
+            socket.create_server(address).close()
+        except OSError:
+            reservation.close()
+        else:
+            _reservations.append(reservation)
+            ports.append(address[1])
+    return ports
