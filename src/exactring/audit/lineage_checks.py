@@ -17,6 +17,9 @@ from exactring.compat.readers.exclusions.key_columns import (
     match_stored_keys,
 )
 from exactring.compat.readers.fitting.row_selection import RowSelector
+from exactring.compat.readers.version_rules import (
+    get_frozen_notation,
+)
 from exactring.datasets.manifest import ValueRules
 from exactring.datasets.stored_exclusions import (
     StoredExclusion,
@@ -99,7 +102,9 @@ class LineageChecker:
             self._editable_names.add(chunk.source_name)
         if not (self._items and chunk.row_count):
             return
-        is_released = chunk.notation.reader_version < 4  # later bundles have job_items
+        is_released = (
+            get_frozen_notation(chunk.notation).reader_version < 4
+        )  # later bundles have job_items
         self._may_have_job_values = is_released and bool(self._unattributed_columns)
         offsets = np.flatnonzero(rows.is_included)
         is_trained = ~self._skipped.build_mask(start, start + len(rows.is_included))[offsets]

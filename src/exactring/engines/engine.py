@@ -170,6 +170,11 @@ def map_chunks(
     )
 
 
+def count_task_threads() -> int:
+    """Return how many threads map_chunks would use now."""
+    return 1 if (group := _current_group.get()) is None else group.count_threads_per_task()
+
+
 def load_shared(function: Callable[..., Result], *arguments: Hashable) -> Result:
     """Return function(*arguments), which the tasks of one process compute once and share.
 

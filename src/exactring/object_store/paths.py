@@ -117,9 +117,9 @@ class S3Path(PosixPath):
             raise build_missing_error(str(self))
         return version
 
-    def pin_version(self) -> Self:
-        """Return this path, pinned to the object's current version."""
-        return self._build_pinned_path(self.stat())
+    def pin_version(self, version: ObjectVersion | None = None) -> Self:
+        """Return this path, pinned to version, or else to the object's current version."""
+        return self._build_pinned_path(version or self.stat())
 
     def iterdir(self) -> Generator[Self, None, None]:
         return self.glob("*")

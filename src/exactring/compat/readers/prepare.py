@@ -11,7 +11,6 @@ from msgspec import UNSET
 from msgspec.structs import replace
 
 from exactring.compat.readers.checkpoints import Checkpoints
-from exactring.compat.readers.duplicate_files import check_duplicate_files
 from exactring.compat.readers.fitting.diagnosis import diagnose_input
 from exactring.compat.readers.fitting.fit import FittedColumns, fit_columns
 from exactring.compat.readers.fitting.included_cells import IncludedCellHasher
@@ -51,6 +50,7 @@ from exactring.ingest.fit.weight_rounding import WeightRounding
 from exactring.ingest.lineage import LineageRecorder
 from exactring.ingest.options import Dialect, PrepareOptions, normalize_name, resolve_dialect
 from exactring.ingest.original import OriginalDataset
+from exactring.ingest.plan.duplicate_files import check_duplicate_files
 from exactring.ingest.prepare import PrepareResult
 from exactring.ingest.sources.chunk import CellError
 from exactring.ingest.sources.listing import Inputs, list_sources

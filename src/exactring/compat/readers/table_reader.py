@@ -10,20 +10,23 @@ from typing import Protocol
 import pyarrow as pa
 from msgspec import UNSET
 
+from exactring.compat.readers.file_notation import FileNotation
+from exactring.compat.readers.notation_finder import NotationFinder
 from exactring.compat.readers.object_states import encode_state, restore_state
+from exactring.compat.readers.version_rules import (
+    get_file_rules,
+)
 from exactring.datasets.stored_notation import StoredNotation
 from exactring.engines.parallel import OrderedPool
-from exactring.ingest.options import normalize_name
-from exactring.ingest.sources.arrow_reader import split_arrow_source
 from exactring.ingest.sources.arrow_types import has_text_type, may_hold_text, simplify_cells
-from exactring.ingest.sources.binary_uuids import load_uuid_chunk
 from exactring.ingest.sources.chunk import Chunk, Mask, ReadCursor
 from exactring.ingest.sources.csv.reader import split_csv_source
 from exactring.ingest.sources.csv.summary_rows import SummaryFinder
 from exactring.ingest.sources.listing import Source
 from exactring.ingest.sources.request import ReadRequest
+from exactring.ingest.sources.source_reader import add_partition_columns, split_source
 from exactring.ingest.values.missing_evidence import remove_missing_evidence
-from exactring.ingest.values.notation import FileNotation, Notation, NotationFinder
+from exactring.ingest.values.notation import Notation
 
 _RELEASE_INTERVAL_BLOCKS = 4
 _ASSUMPTIONS = {"number": ".", "date": "month-first"}, {"number": ",", "date": "day-first"}
@@ -61,7 +64,11 @@ class TableReader:
                 applies_mark_to_keys=True if version > 3 else UNSET,
                 follows_date_formats=True if version > 3 else UNSET,
             )
-        request = replace(request, converts_periods=bool(stored_notation.converts_periods))
+        request = replace(
+            request,
+            file_rules=get_file_rules(request.dialect.reader_version),
+            converts_periods=bool(stored_notation.converts_periods),
+        )
         self._sources, self._request, self._pool = sources, request, pool
         self.notations = NotationFinder(
             len(sources),
@@ -128,7 +135,7 @@ class TableReader:
             notation, source_row_count = None, 0
             if start is not None and source_index == start.source_index:
                 restore_state(finder, start.summary_state)
-                chunks = (load_chunk() for load_chunk in _split_source(source, request, False))
+                chunks = (load_chunk() for load_chunk in split_source(source, request, False))
                 head = next(chunk for chunk in chunks if chunk.row_count > 0)
                 notation = self._build_notation(source_index, head)
                 source_row_count = start.source_row_count
@@ -143,7 +150,7 @@ class TableReader:
                 counts = block_count, source_row_count, first_index + chunk.row_count
                 yield replace(
                     chunk,
-                    table=_add_partition_columns(chunk.table, source),
+                    table=add_partition_columns(chunk.table, source),
                     notation=notation,
                     first_index=first_index,
                     summaries=summaries,
@@ -160,7 +167,7 @@ class TableReader:
         return any(
             name in load_chunk().spellings
             for source in self._sources
-            for load_chunk in itertools.islice(_split_source(source, request, False), 1)
+            for load_chunk in itertools.islice(split_source(source, request, False), 1)
         )
 
     def _iterate_loaders(
@@ -172,7 +179,7 @@ class TableReader:
             source = self._sources[source_index]
             has_point = functools.partial(self._has_decimal_point, source_index)
             request = replace(request, has_decimal_point=has_point)
-            loaders = _split_source(source, request, self._pool.worker_count > 1, first_row)
+            loaders = split_source(source, request, self._pool.worker_count > 1, first_row)
             if source.format == "csv":  # a compressed or transcoded stream has no offsets
                 loaders = itertools.islice(loaders, block_count, None)
             for count, load_chunk in enumerate(loaders, block_count + 1):
@@ -189,7 +196,7 @@ class TableReader:
             self._request.warn(f"{source.name} has no rows")
 
     def _build_notation(self, source_index: int, head: Chunk) -> FileNotation:
-        table = _add_partition_columns(head.table, self._sources[source_index])
+        table = add_partition_columns(head.table, self._sources[source_index])
         return FileNotation(self.notations, source_index, table, head.separator)
 
     def _read_source(self, source_index: int) -> Iterator[tuple[Chunk, FileNotation]]:
@@ -198,10 +205,10 @@ class TableReader:
         first_index, notation = self._first_indices[known_index], None
         for index in range(known_index, source_index + 1):
             self._first_indices[index], source = first_index, self._sources[index]
-            for load_chunk in _split_source(source, self._request, False):
+            for load_chunk in split_source(source, self._request, False):
                 if (chunk := load_chunk()).row_count > 0 and index == source_index:
                     notation = notation or self._build_notation(index, chunk)
-                    table = _add_partition_columns(chunk.table, source)
+                    table = add_partition_columns(chunk.table, source)
                     chunk = replace(chunk, table=table, notation=notation, first_index=first_index)
                     yield chunk, notation
                 first_index += chunk.row_count
@@ -215,8 +222,8 @@ class TableReader:
         """Read on the calling thread, which may be a worker of the pool."""
         source = self._sources[source_index]
         request = replace(self._request, ignored_columns=None, optional_columns=frozenset(names))
-        for load_chunk in _split_source(source, request, False):
-            yield _add_partition_columns(load_chunk().table, source)
+        for load_chunk in split_source(source, request, False):
+            yield add_partition_columns(load_chunk().table, source)
 
 
 def _load_block(item: tuple[int, int, Callable[[], Chunk]]) -> tuple[int, int, Chunk]:
@@ -234,23 +241,3 @@ def _select_text_cells(table: pa.Table, is_selected: Mask) -> pa.Table:
         if parts and all(map(has_text_type, parts)):
             columns[name] = pa.chunked_array(parts).filter(is_selected)
     return pa.table(columns)
-
-
-def _split_source(
-    source: Source, request: ReadRequest, use_threads: bool, first_row: int = 0
-) -> Iterator[Callable[[], Chunk]]:
-    """first_row does not apply to a CSV file."""
-    if source.format == "csv":
-        return split_csv_source(source, request)
-    loaders = split_arrow_source(source, request, use_threads, first_row)
-    if request.dialect.reads_bytes_as_uuids:
-        return (functools.partial(load_uuid_chunk, load_chunk) for load_chunk in loaders)
-    return loaders
-
-
-def _add_partition_columns(table: pa.Table, source: Source) -> pa.Table:
-    for spelling, text in source.partition_values.items():
-        if (name := normalize_name(spelling)) not in table.column_names:
-            cells = pa.repeat(pa.scalar(text, pa.string()), table.num_rows)
-            table = table.append_column(name, cells)
-    return table

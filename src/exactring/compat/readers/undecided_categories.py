@@ -6,6 +6,9 @@ from dataclasses import replace
 import numpy as np
 import pyarrow as pa
 
+from exactring.compat.readers.version_rules import (
+    get_frozen_notation,
+)
 from exactring.datasets.manifest import OTHER_CATEGORY, ValueRules
 from exactring.ingest.sources.chunk import Chunk
 from exactring.ingest.values.key_shapes import split_by_shape
@@ -29,7 +32,7 @@ def refuse_undecided_categories(
     if not chunk.notation.applies_mark_to_keys:
         return
     for column_index, name in enumerate(names):
-        for shape in chunk.notation.list_undecided_shapes(name):
+        for shape in get_frozen_notation(chunk.notation).list_undecided_shapes(name):
             column = chunk.get_column(name, rules)
             if (has_shape := split_by_shape(column.cells).get(shape)) is None:
                 continue
@@ -42,5 +45,8 @@ def refuse_undecided_categories(
             assumed_mark = chunk.notation.find_text_mark(name, shape)
             assumed, other = readings[assumed_mark], readings["," if assumed_mark == "." else "."]
             is_refused = has_shape & (other != assumed) & (other != OTHER_CATEGORY)
-            if is_refused.any() and chunk.notation.find_column_mark(name) != assumed_mark:
+            if (
+                is_refused.any()
+                and get_frozen_notation(chunk.notation).find_column_mark(name) != assumed_mark
+            ):
                 refuse_ambiguous_marks(column, is_refused)

@@ -6,6 +6,7 @@ import re
 import threading
 from collections import Counter
 from collections.abc import Sequence
+from typing import NamedTuple
 
 import numpy as np
 import pyarrow as pa
@@ -62,8 +63,26 @@ _MIN_SHORT_PERIOD_COUNT = 9  # fewer may be bands, like 01-05 and 06-10
 _MIN_QUANTITY_COUNT = 16  # fewer distinct quantities, like "36 months", work well as categories
 
 
+class InferenceRules(NamedTuple):
+    """The spellings that inference knows. Only the frozen readers of compat/ turn any off."""
+
+    knows_periods: bool = True  # 2024H1, 2024.3
+    knows_printed_numbers: bool = True  # 1_234, $ -, np.float64(1.5), and months like 032024
+    knows_rare_dates: bool = True  # 2021-267, 3122024
+    knows_number_variants: bool = True  # -007, 1e15, "12", and 0 or 1 beside true
+    knows_durations: bool = True
+    knows_partial_dates: bool = True  # 2024-01-02Z, 1-Dec
+    limits_shared_formats: bool = True  # a --date-format of all columns converts no amounts
+
+    def build_date_pattern(self) -> str:
+        return build_date_like_pattern(self.knows_periods, self.knows_partial_dates)
+
+
+_ALL_SPELLINGS = InferenceRules()
+
+
 @functools.cache
-def _list_classes(reader_version: int) -> list[tuple[str, tuple[str, ...]]]:
+def _list_classes(known: InferenceRules) -> list[tuple[str, tuple[str, ...]]]:
     """A text adds to the counts of the first pattern that it matches. Common ones come first."""
     added_classes = [
         (r"-?9{16,}|-?922337203685477580[78]", ("number", "digits")),  # a sentinel, not a code
@@ -98,12 +117,12 @@ def _list_classes(reader_version: int) -> list[tuple[str, tuple[str, ...]]]:
     ]
     rare_dates = [(RARE_DATE_PATTERN, ("rare date",)), (SHORT_PERIOD_PATTERN, ("short period",))]
     return [
-        *(integers if reader_version > 3 else ()),
-        *(packed_dates if reader_version > 2 else ()),
-        *(unpadded_months if reader_version > 1 else ()),
+        *(integers if known.knows_number_variants else ()),
+        *(packed_dates if known.knows_rare_dates else ()),
+        *(unpadded_months if known.knows_periods else ()),
         # Without 10.2020, which may be a month.
         (r"-?\d+\.(?:\d{1,3}|\d{5,})|-?\d{3,}\.\d+", ("number", "fraction")),
-        *(added_classes if reader_version > 1 else ()),
+        *(added_classes if known.knows_printed_numbers else ()),
         (r"-?\d\.\d+", ("number", "fraction")),
         # A leading zero, or more digits than a float holds exactly.
         (r"0\d+|\d{16,}", ("number", "digits", "code")),
@@ -111,8 +130,8 @@ def _list_classes(reader_version: int) -> list[tuple[str, tuple[str, ...]]]:
         (r"-\d{16,}", ("number", "code")),
         (r"-\d+", ("number",)),
         ("true|false", ("boolean",)),
-        (build_date_like_pattern(reader_version), ("date",)),
-        *(rare_dates if reader_version > 2 else ()),
+        (known.build_date_pattern(), ("date",)),
+        *(rare_dates if known.knows_rare_dates else ()),
         (
             rf"-?\d*[.,]\d+|{AFFIX}(?:{CURRENCY}){_NUMBER}|{_NUMBER}(?:{CURRENCY}){AFFIX}",
             ("number", "fraction"),
@@ -123,15 +142,15 @@ def _list_classes(reader_version: int) -> list[tuple[str, tuple[str, ...]]]:
 
 
 @functools.cache
-def _build_any_pattern(reader_version: int) -> str:
+def _build_any_pattern(known: InferenceRules) -> str:
     patterns: tuple[str, ...] = (
         "true|false",
-        build_date_like_pattern(reader_version),
+        known.build_date_pattern(),
         _NUMBER,
         _UNDERSCORED,
     )
-    patterns += (RARE_DATE_PATTERN, SHORT_PERIOD_PATTERN) * (reader_version > 2)
-    patterns += (_DURATION,) * (reader_version > 3)
+    patterns += (RARE_DATE_PATTERN, SHORT_PERIOD_PATTERN) * known.knows_rare_dates
+    patterns += (_DURATION,) * known.knows_durations
     return "|".join((*patterns, ACCOUNTING_ZERO, _PRINTED_NUMBER, *_QUANTITIES)).replace(
         "P<unit>", ":"
     )
@@ -140,8 +159,10 @@ def _build_any_pattern(reader_version: int) -> str:
 class KindProfiles:
     """Counts the distinct texts of the columns names, by what they look like. Thread-safe."""
 
-    def __init__(self, names: Sequence[str], rules: ValueRules, reader_version: int) -> None:
-        self.names, self._rules, self._reader_version = list(names), rules, reader_version
+    def __init__(
+        self, names: Sequence[str], rules: ValueRules, known: InferenceRules = _ALL_SPELLINGS
+    ) -> None:
+        self.names, self._rules, self._known = list(names), rules, known
         self._counts: list[Counter[str]] = [Counter() for _ in names]
         self._units: list[Counter[str]] = [Counter() for _ in names]
         self._lock = threading.Lock()
@@ -151,25 +172,23 @@ class KindProfiles:
         self._add_counts("all", columns)
         if formats := list_date_formats(self._rules, None):
             is_date = _match_formats(texts, formats)
-            if self._reader_version > 3:
+            if self._known.limits_shared_formats:
                 is_date, lacks_zero = _remove_amounts(texts, is_date, formats)
                 self._add_counts("unpadded date", columns[lacks_zero])
             self._add_counts("date", columns[is_date])
             texts, columns = texts.filter(~is_date), columns[~is_date]
-        if self._reader_version > 3 and pc.any(pc.starts_with(texts, '"')).as_py():
+        if self._known.knows_number_variants and pc.any(pc.starts_with(texts, '"')).as_py():
             texts = pc.replace_substring_regex(texts, QUOTED_PATTERN, r"\1")
         # Most keys fail this one pattern at their first characters, and need no other.
         is_kept = convert_to_mask(pc.less_equal(pc.binary_length(texts), _MAX_LENGTH))
-        is_kept = is_kept & _match_texts(texts, _build_any_pattern(self._reader_version))
+        is_kept = is_kept & _match_texts(texts, _build_any_pattern(self._known))
         texts, columns = texts.filter(is_kept), columns[is_kept]
-        if self._reader_version > 3:
+        if self._known.knows_number_variants:
             self._add_counts("fraction", columns[_find_exponent_fractions(texts)])
-            if (is_duration := _match_texts(texts, _DURATION)).any():
-                self._add_counts("duration", columns[is_duration])
-                self._add_counts(
-                    "clock or tenor", columns[_match_texts(texts, f"{_CLOCK}|{_TENOR}")]
-                )
-        for pattern, count_names in _list_classes(self._reader_version):
+        if self._known.knows_durations and (is_duration := _match_texts(texts, _DURATION)).any():
+            self._add_counts("duration", columns[is_duration])
+            self._add_counts("clock or tenor", columns[_match_texts(texts, f"{_CLOCK}|{_TENOR}")])
+        for pattern, count_names in _list_classes(self._known):
             is_match = _match_texts(texts, pattern)
             for name in count_names:
                 self._add_counts(name, columns[is_match])
@@ -240,7 +259,7 @@ class KindProfiles:
         return self._has_format(name) or 2 * counts["date"] > counts["all"]
 
     def _has_format(self, name: str) -> bool:
-        if self._reader_version > 3:  # even if it equals the one for every column
+        if self._known.limits_shared_formats:  # even if it equals the one for every column
             items = self._rules.other_date_formats or ()
             return any("=" in item and item.rpartition("=")[0] == name for item in items)
         return list_date_formats(self._rules, name) != list_date_formats(self._rules, None)

@@ -48,14 +48,19 @@ class _Part(NamedTuple):
 
 
 def split_arrow_source(
-    source: Source, request: ReadRequest, use_threads: bool, first_row: int = 0
+    source: Source,
+    request: ReadRequest,
+    use_threads: bool,
+    first_row: int = 0,
+    stop_group: int | None = None,
 ) -> Iterator[Callable[[], Chunk]]:
     """Yield a thread-safe function for each chunk from first_row on, which returns it.
 
-    With use_threads, Arrow's own threads decode the columns of a large Parquet row group.
+    With use_threads, Arrow's own threads decode the columns of a large Parquet row group. The
+    row groups from stop_group on are not read.
     """
     if source.table is None:
-        tables = _read_parquet(source, request, use_threads, first_row)
+        tables = _read_parquet(source, request, use_threads, first_row, stop_group)
     else:
         tables = _slice_table(source, request, first_row)
     with _translate_errors(source.name):
@@ -64,6 +69,25 @@ def split_arrow_source(
                 _build_chunk, source.name, load_table, first_row + 1, request, ends_file
             )
             first_row += row_count
+
+
+def read_arrow_layout(
+    source: Source, request: ReadRequest
+) -> tuple[Selection, pa.Schema, list[tuple[int, int]]] | None:
+    """Return the columns, and the row and byte count of each row group. None means no rows."""
+    if source.table is not None:
+        schema, groups = source.table.schema, [(source.table.num_rows, 0)]
+    else:
+        with _translate_errors(source.name), _open_stream(source) as stream:
+            if stream.seek(0, 2) == 0:
+                return None
+            file = _open_parquet(stream, isinstance(source.path, S3Path))
+            items = map(file.metadata.row_group, range(file.num_row_groups))
+            schema, groups = file.schema_arrow, [(x.num_rows, x.total_byte_size) for x in items]
+    row_count = sum(count for count, _ in groups)
+    if row_count == 0:
+        return None
+    return _select_columns(source, request, schema, row_count).selection, schema, groups
 
 
 def read_parquet_schema(source: Source) -> pa.Schema | None:
@@ -107,7 +131,7 @@ def _build_chunk(
     _check_texts(source_name, table)
     describe_row = functools.partial(_describe_row, source_name, first_row)
     dialect, last_rows = request.dialect, None
-    if ends_file and dialect.reader_version > 2 and dialect.footer_rows != 0:
+    if ends_file and request.file_rules.finds_typed_summaries and dialect.footer_rows != 0:
         with contextlib.suppress(pa.ArrowException):  # its parser names a column of another type
             last_rows = describe_last_rows(table, selection.spellings)
     return Chunk(
@@ -143,7 +167,7 @@ def _open_stream(source: Source) -> Any:
 
 
 def _read_parquet(
-    source: Source, request: ReadRequest, use_threads: bool, first_row: int
+    source: Source, request: ReadRequest, use_threads: bool, first_row: int, stop_group: int | None
 ) -> Iterator[_Part]:
     is_remote = isinstance(source.path, S3Path)
     with _open_stream(source) as stream:
@@ -184,7 +208,8 @@ def _read_parquet(
             is_whole = index > first_group or skipped_count == 0
             return bool(is_whole and row_count <= 2 * sizes[index] <= _MAX_GROUP_FACTOR * row_count)
 
-        for are_chunks, run in itertools.groupby(range(first_group, len(groups)), is_chunk):
+        group_indices = range(first_group, stop_group or len(groups))
+        for are_chunks, run in itertools.groupby(group_indices, is_chunk):
             if are_chunks:
                 yield from (
                     count_rows(int(sizes[i]), functools.partial(read_group, i)) for i in run
@@ -207,7 +232,7 @@ def _slice_table(source: Source, request: ReadRequest, first_row: int) -> Iterat
     columns = _select_columns(source, request, table.schema, table.num_rows)
     table = table.select(columns.stored_positions)
     errors = source.column_errors
-    if request.dialect.reader_version > 3:
+    if request.file_rules.refuses_altered_columns:
         errors = errors | source.altered_columns
     for name in filter(errors.__contains__, table.schema.names):
         raise InputError(

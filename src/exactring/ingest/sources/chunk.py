@@ -120,6 +120,9 @@ class Chunk:
     cursor: ReadCursor = _START
     rows: Int64Array | None = None  # the rows of table that belong to the chunk, or None for all
     stored_table: pa.Table | None = None  # a typed source's table before its types were converted
+    line_count: int = 0  # of a CSV block, with the lines that are no records
+    # The number_columns of a CSV file whose floats may have had a decimal point in the text.
+    fraction_names: frozenset[str] = frozenset()
 
     @property
     def row_count(self) -> int:

@@ -21,6 +21,7 @@ from exactring.ingest.sources.data_frames import (
 )
 from exactring.ingest.sources.table_formats import check_table_formats
 from exactring.object_store import S3Path, parse_path
+from exactring.object_store.operations import ObjectVersion
 
 Inputs = Any  # a path, an Arrow table or a data frame, or a sequence of those
 Warn = Callable[[str], None]
@@ -32,6 +33,13 @@ _UNSUPPORTED_SUFFIXES = (".xls", ".xlsx", ".ods", ".json", ".jsonl", ".arrow", "
 _NULL_PARTITION = "__HIVE_DEFAULT_PARTITION__"
 
 
+@dataclass(frozen=True)
+class PinnedObject:
+    """Unlike a pinned S3Path, it keeps its version when it is serialized."""
+
+    version: ObjectVersion
+
+
 @dataclass
 class Source:
     name: str
@@ -41,7 +49,7 @@ class Source:
     # The partition columns of directories at or above the path that the user named.
     outer_partition_names: set[str] = field(default_factory=set)
     # The version of the file when it was listed: a pinned object, or a local file's identity.
-    version: S3Path | tuple[int, int, int] | None = None
+    version: PinnedObject | tuple[int, int, int] | None = None
     original_name: str | None = None  # of a renamed file; its suffix names the compression
     # By column of table, why its values could not be converted. Reading it is an error.
     column_errors: dict[str, str] = field(default_factory=dict)
@@ -55,7 +63,10 @@ class Source:
 
     @property
     def path(self) -> Path:
-        return self.version if isinstance(self.version, S3Path) else parse_path(self.name)
+        path = parse_path(self.name)
+        if isinstance(path, S3Path) and isinstance(self.version, PinnedObject):
+            return path.pin_version(self.version.version)
+        return path
 
     def open_file(self, buffering: int = -1) -> Any:
         return self.path.open("rb", buffering)
@@ -156,9 +167,9 @@ def _list_files(path: Path, warn: Warn, accepts_any_file: bool = False) -> list[
     return sources
 
 
-def _read_version(path: Path) -> S3Path | tuple[int, int, int]:
+def _read_version(path: Path) -> PinnedObject | tuple[int, int, int]:
     if isinstance(path, S3Path):
-        return path.pin_version()
+        return PinnedObject(path.stat())
     try:
         status = path.stat()
     except OSError:  # the reader reports the cause

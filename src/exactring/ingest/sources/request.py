@@ -3,10 +3,11 @@
 import difflib
 import re
 from collections.abc import Callable, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from exactring.errors import InputError
 from exactring.ingest.options import Dialect, normalize_name
+from exactring.ingest.sources.file_rules import FileRules
 from exactring.ingest.sources.listing import Source, Warn
 
 MAX_COLUMN_COUNT = 4096
@@ -23,11 +24,13 @@ class ReadRequest:
     label: str | None  # normalized
     dialect: Dialect
     warn: Warn
+    file_rules: FileRules = field(default_factory=FileRules)
     optional_columns: frozenset[str] = frozenset()  # normalized; read if the file has them
     # Normalized. Their text is not needed, so a CSV block may give their plain numbers as floats.
     number_columns: frozenset[str] = frozenset()
     # Called with one of number_columns and the file's separator: whether 1.234 is a fraction.
     has_decimal_point: Callable[[str, str], bool] = lambda _name, _separator: False
+    needs_cells: bool = True  # else a CSV chunk only has its row count and its csv_rows
     converts_periods: bool = True  # else a pandas Period is its ordinal number
     keeps_invalid_bytes: bool = False  # until Chunk.refuse_footer, since the row may be excluded
     keeps_blank_rows: bool = False  # else a CSV row of bare separators is no record

@@ -13,9 +13,9 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from exactring.datasets.manifest import ValueRules
-from exactring.ingest.options import DEFAULT_READER_VERSION
 from exactring.ingest.sources.arrow_types import SECONDS_PER_DAY
 from exactring.ingest.sources.chunk import Column, Mask, convert_to_numpy
+from exactring.ingest.values.notation import Notation, ParseRules
 from exactring.ingest.values.numbers import FloatArray, match_pattern
 from exactring.ingest.values.text import (
     convert_typed_dates,
@@ -44,13 +44,13 @@ _TIME = (
     r"(?:[ T:](?P<time>\d\d?:\d\d(?::\d\d(?:[.,]\d+)?)?) ?(?P<suffix>am|pm)?"
     r" ?(?:utc|gmt|z)?(?P<zone>[-+]\d\d(?::?\d\d){0,2})?)?"
 )
-_DAY_OR_MONTH_FIRST = r"(?P<first>\d\d?)[-/](?P<second>\d\d?)[-/]" + _YEAR
+DAY_OR_MONTH_FIRST = r"(?P<first>\d\d?)[-/](?P<second>\d\d?)[-/]" + _YEAR
 _SPELLINGS = (
     rf"{_YEAR}[-/.](?P<month>\d\d?)[-/.]{_DAY}",
     rf"{_RECENT_YEAR}[-/m](?P<month>0[1-9]|1[0-2])",
     rf"(?P<month>0?[1-9]|1[0-2])[-/]{_RECENT_YEAR}",
     rf"{_DAY}\.(?P<month>\d\d?)\.{_YEAR}",
-    _DAY_OR_MONTH_FIRST,
+    DAY_OR_MONTH_FIRST,
     rf"(?:{_DAY}[-/ ]?)?{_MONTH}[-/ ]?{_YEAR}",
     rf"{_MONTH}[- ]{_DAY},?[- ]{_YEAR}",
     rf"{_YEAR}[-/ ]{_MONTH}(?:[-/ ]{_DAY})?",
@@ -159,12 +159,12 @@ _PERIOD_CODES = {"day": "%[aAcdHIjuwx]", "quarter": "%q", "month": "%[bBm]"}
 _PACKED_LENGTHS = {"%d%m%Y": 8, "%m%d%Y": 8, "%m%Y": 6}
 
 
-def build_date_like_pattern(reader_version: int) -> str:
+def build_date_like_pattern(knows_periods: bool = True, knows_partial_dates: bool = True) -> str:
     """Return the pattern of the texts that make a column one of dates."""
     spellings: tuple[str, ...] = (*_SPELLINGS, *_OTHER_SPELLINGS)
-    if reader_version > 1:
+    if knows_periods:
         spellings += (*_PERIODS, *_OTHER_PERIODS)
-    if reader_version > 3:
+    if knows_partial_dates:
         spellings += _DAY_WITH_ZONE, rf"[1-9]-{_MONTH}"
     return re.sub(
         r"\?P<\w+>",
@@ -206,7 +206,7 @@ def parse_dates(column: Column) -> FloatArray:
         texts, codes = encode_texts(replace(column, rules=get_text_rules(column.rules)))
         distinct_seconds = None if rules.formats else _parse_iso_texts(texts)
         if distinct_seconds is None:
-            needs_order = pc.any(pc.match_substring_regex(texts, f"^{_DAY_OR_MONTH_FIRST}")).as_py()
+            needs_order = pc.any(pc.match_substring_regex(texts, f"^{DAY_OR_MONTH_FIRST}")).as_py()
             if needs_order:
                 rules = rules._replace(order=_find_order(column, rules.formats))
             distinct_seconds = np.array(
@@ -214,7 +214,7 @@ def parse_dates(column: Column) -> FloatArray:
             )
         seconds = distinct_seconds[codes]
         is_invalid = np.isnan(distinct_seconds) & convert_to_numpy(texts.is_valid())
-        if is_invalid.any() and column.notation.reader_version > 3:
+        if is_invalid.any() and column.notation.parse_rules.matches_respelled_missing_values:
             is_invalid &= ~match_missing_dates(texts, missing_values, rules)
         column.refuse_rows(
             is_invalid[codes],
@@ -224,7 +224,7 @@ def parse_dates(column: Column) -> FloatArray:
             "if the column has no dates, --categorical COLUMN",
             "date",
         )
-    for first, last in list_date_sentinels(missing_values, rules, column.notation.reader_version):
+    for first, last in list_date_sentinels(missing_values, rules, column.notation.parse_rules):
         seconds[(first <= seconds) & (seconds <= last)] = np.nan
     return seconds
 
@@ -234,7 +234,7 @@ def match_missing_dates(texts: pa.Array, missing_values: tuple[str, ...], rules:
     is_missing = np.zeros(len(texts), np.bool_)
     orders = [rules._replace(order=order) for order in ("day-first", "month-first")]
     for first, last in list_date_sentinels(missing_values, rules):
-        for index in np.flatnonzero(match_pattern(texts, f"^{_DAY_OR_MONTH_FIRST}")):
+        for index in np.flatnonzero(match_pattern(texts, f"^{DAY_OR_MONTH_FIRST}")):
             readings = (parse_date(texts[index].as_py(), item) for item in orders)
             valid = list(filter(math.isfinite, readings))
             is_missing[index] |= len(valid) == 1 and first <= valid[0] <= last
@@ -287,25 +287,28 @@ def _find_order(column: Column, formats: tuple[str, ...]) -> str | None:
 
 
 def list_date_sentinels(
-    missing_values: tuple[str, ...], rules: DateRules, reader_version: int = DEFAULT_READER_VERSION
+    missing_values: tuple[str, ...],
+    rules: DateRules,
+    parse_rules: ParseRules = Notation.parse_rules,
 ) -> list[tuple[float, float]]:
     """Return the first and last second of each of missing_values that is a date.
 
     One without a time, like 9999-12-31, covers its whole day.
     """
-    sentinels = []
+    sentinels, is_converted = [], parse_rules.matches_converted_missing_values
     for text in missing_values:
-        has_digit = any(map(str.isdigit, text if reader_version > 3 else text[:1]))
+        prefix = text if parse_rules.matches_respelled_missing_values else text[:1]
+        has_digit = any(map(str.isdigit, prefix))
         if not (has_digit or text in _INFINITIES):
             continue
         first = parse_date(text, rules)
-        if reader_version > 1 and math.isnan(first):  # 12/31/9999 has only one reading
+        if is_converted and math.isnan(first):  # 12/31/9999 has only one reading
             orders = "day-first", "month-first"
             readings = [parse_date(text, rules._replace(order=order)) for order in orders]
             readings = list(filter(math.isfinite, readings))
             first = readings[0] if len(readings) == 1 else math.nan
         if not math.isnan(first):
-            is_day = reader_version > 1 and ":" not in text and first % SECONDS_PER_DAY == 0
+            is_day = is_converted and ":" not in text and first % SECONDS_PER_DAY == 0
             sentinels.append((first, first + is_day * (SECONDS_PER_DAY - 1)))
     return sentinels
 

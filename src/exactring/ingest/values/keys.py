@@ -65,7 +65,7 @@ def encode_keys(column: Column) -> CellKeys:
     """Raises CellError for a number like 2.000, unless the column's decimal mark is known."""
     texts, codes = encode_texts(column)
     numbers = pa.nulls(len(texts), pa.large_string())
-    if column.notation.reader_version < 4:
+    if not column.notation.parse_rules.has_exact_keys:
         return CellKeys(texts, numbers, codes)
     if column.cells.type == pa.float32():
         return CellKeys(texts, _format_large_floats(column.cells, codes, len(texts)), codes)
@@ -96,7 +96,7 @@ def encode_named_keys(column: Column) -> CellKeys:
 
 def clear_missing_values(column: Column) -> Column:
     """Return column without the rules of --missing-value, from reader version 4 on."""
-    if column.rules.missing_values and column.notation.reader_version > 3:
+    if column.rules.missing_values and column.notation.parse_rules.has_exact_keys:
         return replace(column, rules=msgspec.structs.replace(column.rules, missing_values=()))
     return column
 

@@ -19,6 +19,7 @@ AMBIGUOUS_SHAPES = {".": AMBIGUOUS_POINT, ",": AMBIGUOUS_COMMA}
 _ZERO, _NINE, _POINT, _COMMA, _MINUS, _DOLLAR, _UPPER_A = b"09.,-$A"
 _PLUS, _LOWER_E, _UPPER_E = b"+eE"
 _MAX_DIGIT_COUNT = 15
+_SEARCH_BYTES = 1 << 12
 
 
 @helper_kernel
@@ -80,6 +81,23 @@ def _collect_shapes(
                     mark_count = np.int32(mark_count + (byte | 2 == _POINT))
                 if mark_count == 0:
                     break
+
+
+@compile_kernel("boolean(Array(uint8, 1, 'C', readonly=True))")
+def _has_mark(content: Bytes) -> bool:
+    for start in range(0, len(content), _SEARCH_BYTES):
+        mark_count = np.int32(0)
+        for byte in content[start : start + _SEARCH_BYTES]:
+            mark_count = np.int32(mark_count + (byte | 2 == _POINT))
+        if mark_count > 0:
+            return True
+    return False
+
+
+def has_marks(texts: pa.Array) -> bool:
+    """Return whether one of texts has a point or comma. Their buffer may hold other texts too."""
+    offsets, content = get_text_buffers(texts.cast(pa.large_string()))
+    return bool(_has_mark(content[offsets[0] : offsets[-1]]))
 
 
 def collect_shapes(texts: pa.Array, column_count: int, sentinels: tuple[float, ...]) -> list[int]:

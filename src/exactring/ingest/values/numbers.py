@@ -1,6 +1,5 @@
 """Cells as floating-point numbers, with NaN for a missing value."""
 
-import contextlib
 import functools
 import re
 from collections.abc import Collection
@@ -12,6 +11,7 @@ from numpy.typing import NDArray
 
 from exactring.datasets.manifest import ValueRules
 from exactring.datasets.stored_notation import StoredNotation
+from exactring.datasets.stored_schema import StoredSchema
 from exactring.ingest.sources.arrow_types import has_text_type
 from exactring.ingest.sources.chunk import Column, Mask, convert_to_mask, convert_to_numpy
 from exactring.ingest.values.notation import (
@@ -80,7 +80,7 @@ def parse_plain_numbers(column: Column) -> FloatArray | None:
 def _check_grouping(column: Column) -> bool:
     """Return whether the decimal mark is beyond doubt. Raises CellError for a single column."""
     sentinels = list_sentinels(list_missing_values(column.rules, column.name))
-    if column.notation.reader_version > 3:
+    if column.notation.parse_rules.matches_respelled_missing_values:
         sentinels = _find_sentinels(column)
     names = column.stacked_names or [column.name]
     mark = column.notation.find_doubtful_mark(names, column.cells, sentinels)
@@ -97,24 +97,20 @@ def _check_grouping(column: Column) -> bool:
 
 def _find_sentinels(column: Column) -> tuple[float, ...]:
     missing_values = list_missing_values(column.rules, column.name)
-    if column.notation.reader_version == 1:
-        return _list_version_1_sentinels(missing_values)
+    sentinels = column.notation.override_sentinels(column.name, column.cells, missing_values)
+    if sentinels is not None:
+        return sentinels
     with_point = list_sentinels(missing_values)
-    if column.notation.reader_version > 3:
-        missing_values = list_missing_values(column.rules, column.name, ",")
-    if (with_comma := list_sentinels(missing_values, ",")) == with_point:
+    with_comma = list_sentinels(list_missing_values(column.rules, column.name, ","), ",")
+    if with_comma == with_point:
         return with_point
-    if column.notation.reader_version > 3:
-        mark = column.notation.find_missing_value_mark(column.name)
-    else:  # which depends on the cells of one chunk
-        mark = _find_number_format(column).decimal_mark if has_text_type(column.cells) else "."
-    return with_comma if mark == "," else with_point
+    return with_comma if column.notation.find_missing_value_mark(column.name) == "," else with_point
 
 
 def _remove_sentinels(column: Column, values: FloatArray) -> FloatArray:
-    is_version_1 = column.notation.reader_version == 1
+    is_exact = not column.notation.parse_rules.matches_converted_missing_values
     for sentinel in _find_sentinels(column):
-        values = np.where(_match_sentinel(values, sentinel, is_version_1), np.nan, values)
+        values = np.where(_match_sentinel(values, sentinel, is_exact), np.nan, values)
     return values
 
 
@@ -138,7 +134,7 @@ def match_missing_numbers(texts: pa.Array, sentinels: Collection[float]) -> Mask
 
 
 def list_stored_sentinels(
-    rules: ValueRules, notation: StoredNotation, column_name: str
+    rules: ValueRules, notation: StoredNotation | StoredSchema, column_name: str
 ) -> tuple[float, ...]:
     """Return the numbers that meant a missing value in this column of the training files."""
     mark = notation.get_missing_value_mark(column_name)
@@ -172,15 +168,6 @@ def list_sentinels(missing_values: tuple[str, ...], decimal_mark: str = ".") -> 
     return tuple(sentinels[row] for row in sorted(sentinels))
 
 
-@functools.lru_cache(maxsize=1 << 14)
-def _list_version_1_sentinels(missing_values: tuple[str, ...]) -> tuple[float, ...]:
-    sentinels = []
-    for text in missing_values:
-        with contextlib.suppress(ValueError):
-            sentinels.append(float(text.replace(",", ".")))
-    return tuple(sentinel for sentinel in sentinels if not np.isnan(sentinel))
-
-
 def _find_number_format(column: Column) -> NumberFormat:
     """Integers need no decision, which could take a search of the whole input."""
     content = np.frombuffer(column.cells.buffers()[2] or b"", np.uint8)
@@ -212,10 +199,12 @@ def _parse_decorated(column: Column) -> FloatArray:
     cells = trim_cells(column)
     texts = remove_decorations(cells)
     decimal_mark, ambiguous_marks = _find_number_format(column)
-    if column.notation.reader_version > 3:
+    if column.notation.parse_rules.refuses_misplaced_currencies:
         column.refuse_rows(match_pattern(cells, _MISPLACED_CURRENCY), _NOT_A_NUMBER, "number")
-        if sentinels := _find_sentinels(column):  # -999.00 may be beside decimal commas
-            texts = pc.if_else(match_missing_numbers(texts, sentinels), None, texts)
+    if column.notation.parse_rules.matches_respelled_missing_values and (
+        sentinels := _find_sentinels(column)
+    ):
+        texts = pc.if_else(match_missing_numbers(texts, sentinels), None, texts)
     _check_syntax(column, texts, decimal_mark)
     if ambiguous_marks:
         is_ambiguous = match_pattern(texts, build_ambiguous_pattern(ambiguous_marks))
@@ -227,10 +216,11 @@ def _parse_decorated(column: Column) -> FloatArray:
     _check_units(column, cells, is_percentage)
     values = _cast_grouped(texts, decimal_mark)
     if column.rules.percent == "fraction":
-        if column.notation.reader_version > 1:  # -999% is the sentinel -999
+        if column.notation.parse_rules.matches_converted_missing_values:  # -999% is -999
             values = _remove_sentinels(column, values)
         fractions = values / 100
-        if column.notation.reader_version > 3:  # 10.1 / 100 is not the float of 0.101
+        # 10.1 / 100 is not the float of 0.101.
+        if column.notation.parse_rules.divides_percentages_exactly:
             shifted = pc.replace_substring_regex(texts, r"^([^a-zA-Z]+)$", r"\1e-2")
             is_shifted = convert_to_mask(pc.not_equal(shifted, texts)) & ~np.isnan(values)
             fractions = np.where(is_shifted, _cast_grouped(shifted, decimal_mark), fractions)

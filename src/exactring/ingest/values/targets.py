@@ -36,7 +36,8 @@ def parse_labels(
     if "1000" in texts and not positive_labels and _has_only_fixed_point_labels(column):
         texts = ["1" if text == "1000" else text for text in texts]
     classes = [_classify_label(text, positive_labels, negative_labels) for text in texts]
-    if positive_labels and distinct_labels is not None and column.notation.reader_version > 3:
+    checks_spellings = column.notation.parse_rules.refuses_respelled_labels
+    if positive_labels and distinct_labels is not None and checks_spellings:
         positive_forms = {
             form for text in positive_labels for form in _list_label_forms(text, is_positive=True)
         }

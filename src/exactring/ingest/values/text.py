@@ -17,6 +17,7 @@ from numpy.typing import NDArray
 
 from exactring.datasets.manifest import ValueRules
 from exactring.datasets.stored_notation import StoredNotation
+from exactring.datasets.stored_schema import StoredSchema
 from exactring.ingest.sources.arrow_types import TICKS_PER_SECOND, has_text_type
 from exactring.ingest.sources.chunk import CellError, Column, convert_to_mask, convert_to_numpy
 from exactring.ingest.values.key_shapes import may_have_marks, split_by_shape
@@ -125,7 +126,7 @@ def list_missing_keys(rules: ValueRules, column_name: str, decimal_mark: str) ->
 
 
 def list_stored_missing_keys(
-    rules: ValueRules, notation: StoredNotation, column_name: str
+    rules: ValueRules, notation: StoredNotation | StoredSchema, column_name: str
 ) -> tuple[str, ...]:
     """Return the categories that meant a missing value in this column of the training files."""
     mark = notation.get_missing_value_mark(column_name) if notation.applies_mark_to_keys else "."
@@ -148,7 +149,7 @@ def trim_cells(column: Column) -> pa.Array:
     A missing value like 999.000 is left to the caller, which compares it as a number.
     """
     values = list_missing_values(column.rules, column.name)
-    if column.notation.reader_version > 3:
+    if column.notation.parse_rules.matches_respelled_missing_values:
         values = _list_unambiguous_values(column.rules, column.name)
     return _remove_missing(pc.utf8_trim(column.cells, SPACES), values)
 

@@ -22,6 +22,10 @@ from exactring.compat.readers.exclusions.option_values import (
     list_filter_texts,
 )
 from exactring.compat.readers.exclusions.ranges import ValueRange
+from exactring.compat.readers.version_rules import (
+    get_date_like_pattern,
+    get_frozen_notation,
+)
 from exactring.datasets.manifest import RESERVED_CATEGORY_COUNT, ColumnKind, ValueRules
 from exactring.datasets.stored_exclusions import (
     DIGEST_TYPE,
@@ -41,7 +45,6 @@ from exactring.ingest.sources.arrow_types import has_text_type
 from exactring.ingest.sources.chunk import CellError, Column, Mask, convert_to_mask
 from exactring.ingest.sources.lines import get_text_buffers
 from exactring.ingest.values.dates import (
-    build_date_like_pattern,
     match_date_formats,
     parse_dates,
 )
@@ -216,7 +219,7 @@ class StoredMatcher:
         item = self._exclusion
         if item.kind == "range":
             bounds = ColumnFilter(column=item.column, minimum=item.minimum, maximum=item.maximum)
-            if column.notation.reader_version < 4:
+            if get_frozen_notation(column.notation).reader_version < 4:
                 return build_range_matcher(bounds)(column)
             mark = "."
             if has_ambiguous_comma(bounds):  # of an earlier release's dataset without a stored mark
@@ -245,7 +248,9 @@ class StoredMatcher:
     def _match_grouped_spellings(self, column: Column) -> Mask:
         """Compare cells like 2.000 as written, with the tokens that upgrade_items adds."""
         is_match, notation = np.zeros(len(column.cells), np.bool_), column.notation
-        is_upgraded = notation.reader_version > 3 and not notation.applies_mark_to_keys
+        is_upgraded = (
+            get_frozen_notation(notation).reader_version > 3 and not notation.applies_mark_to_keys
+        )
         if is_upgraded and has_text_type(column.cells):
             cells = pc.utf8_trim(column.cells, SPACES).cast(pa.large_string())
             if (is_grouped := match_pattern(cells, r"^-?\d{1,3}\.000$")).any():
@@ -258,7 +263,9 @@ class StoredMatcher:
         distinct, codes = np.unique(values, return_inverse=True)
         hashes = hash_column_keys(self._exclusion.column, _format_tokens("number", distinct))
         is_match = self.match_hashes(hashes)[codes]
-        if column.notation.reader_version > 3 and not pa.types.is_floating(column.cells.type):
+        if get_frozen_notation(column.notation).reader_version > 3 and not pa.types.is_floating(
+            column.cells.type
+        ):
             column.refuse_rows(
                 is_match & (abs(values) >= 2**53),
                 "and an earlier release stored an exclusion of it or of a neighbouring key as a "
@@ -355,7 +362,7 @@ def match_missing(column: Column) -> Mask:
     kind = column.notation.get_kind(column.name)
     if kind == "text":  # a numeric feature like 00999 is a code only as a key
         kind = column.notation.get_feature_kind(column.name) or kind
-    if column.notation.reader_version > 3 and column.rules.missing_values:
+    if get_frozen_notation(column.notation).reader_version > 3 and column.rules.missing_values:
         if kind in ("number", None):
             is_missing |= match_valid_cells(column, lambda part: np.isnan(parse_numbers(part)))[0]
         if kind in ("date", None):
@@ -374,11 +381,11 @@ def _parse_named_dates(column: Column) -> FloatArray:
 
 def _parse_date_cells(column: Column) -> FloatArray:
     """Like parse_dates, but among categories a text that resembles no date is NaN."""
-    version = column.notation.reader_version
+    version = get_frozen_notation(column.notation).reader_version
     if version < 4 or column.notation.get_kind(column.name) in ("date", "number"):
         return parse_dates(column)
     texts, codes = encode_texts(column)
-    pattern = rf"^(?:{build_date_like_pattern(version)}|(?:19|20)\d\d[01]\d[0-3]\d)$"
+    pattern = rf"^(?:{get_date_like_pattern(column.notation)}|(?:19|20)\d\d[01]\d[0-3]\d)$"
     rows = np.flatnonzero(match_pattern(texts, pattern)[codes] | match_date_formats(column))
     seconds = np.full(len(codes), np.nan)
     try:

@@ -13,12 +13,15 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from exactring.compat.readers.exclusions.carried_exclusions import match_valid_cells
+from exactring.compat.readers.key_decisions import ROUNDED_SHAPES
+from exactring.compat.readers.version_rules import (
+    get_frozen_notation,
+)
 from exactring.datasets.stored_exclusions import StoredExclusion
 from exactring.datasets.stored_notation import CellReading
 from exactring.ingest.sources.arrow_types import has_text_type
 from exactring.ingest.sources.chunk import Column, Mask, convert_to_numpy
 from exactring.ingest.sources.lines import get_text_buffers
-from exactring.ingest.values.key_decisions import ROUNDED_SHAPES
 from exactring.ingest.values.key_shapes import AMBIGUOUS_PATTERNS, split_by_shape
 from exactring.ingest.values.notation import FixedNotation, Notation, NumberFormat
 from exactring.ingest.values.numbers import (
@@ -77,16 +80,20 @@ def record_selection(
 ) -> None:
     """A range needs only the marks of ambiguous cells, and reads a numeric feature as it is."""
     if not is_range:
-        notation.record_selection(name, readings)
+        get_frozen_notation(notation).record_selection(name, readings)
     elif notation.get_feature_kind(name) != "number":
-        notation.record_selection(name, (x for x in readings if x.shape in AMBIGUOUS_PATTERNS))
+        get_frozen_notation(notation).record_selection(
+            name, (x for x in readings if x.shape in AMBIGUOUS_PATTERNS)
+        )
 
 
 def record_rounded_cells(column: Column, is_accepted: Mask, prefix: str = "") -> None:
     """Record the rounded cells of the rows is_accepted, since the next input may have them too."""
     masks, kind = _find_rounded_cells(column), column.notation.get_kind(column.name)
     shapes = [prefix + shape for shape, mask in masks.items() if (mask & is_accepted).any()]
-    column.notation.record_selection(column.name, [CellReading(kind=kind, shape=x) for x in shapes])
+    get_frozen_notation(column.notation).record_selection(
+        column.name, [CellReading(kind=kind, shape=x) for x in shapes]
+    )
 
 
 def refuse_rounded_keys(column: Column, integer_shapes: Collection[str]) -> None:
@@ -148,15 +155,18 @@ class ReadingMatcher:
     def match_rows(self, column: Column) -> Mask:
         notation, name = column.notation, column.name
         is_amount = notation.get_feature_kind(name) == "number"
-        if notation.reader_version < 4 or (is_amount and self.is_range):
+        if get_frozen_notation(notation).reader_version < 4 or (is_amount and self.is_range):
             return self.match_cells(column)
-        readings = {*(stored := notation.get_stored_readings(name)), *self.given_readings}
+        readings = {
+            *(stored := get_frozen_notation(notation).get_stored_readings(name)),
+            *self.given_readings,
+        }
         if not self.is_range:
             # An earlier release did not store whether an excluded key is long.
             is_known = any(not item.shape.startswith(_RANGE_PREFIX) for item in stored)
             if self.has_key_digests and not (is_known or is_amount):
                 readings |= _LONG_KEY_READINGS
-                notation.record_selection(name, _LONG_KEY_READINGS)
+                get_frozen_notation(notation).record_selection(name, _LONG_KEY_READINGS)
             refuse_rounded_keys(column, [item.shape for item in readings])
         is_match = self.match_cells(column).copy()
         if self.long_ends:
@@ -169,7 +179,7 @@ class ReadingMatcher:
             record_selection(notation, name, selected, self.is_range)
             if self.long_ends:
                 shapes = [x.shape for x in selected if x.shape in ROUNDED_SHAPES.values()]
-                notation.record_selection(
+                get_frozen_notation(notation).record_selection(
                     name, [CellReading(shape=_RANGE_PREFIX + x) for x in shapes]
                 )
             elif not self.is_range:
@@ -186,7 +196,9 @@ class ReadingMatcher:
         """Raise CellError for a cell like 1.500 that only a possible decimal comma selects."""
         notation, name = column.notation, column.name
         for shape, mask in split_by_shape(column.cells).items():
-            if shape in AMBIGUOUS_PATTERNS and notation.is_mark_undecided(name, shape):
+            if shape in AMBIGUOUS_PATTERNS and get_frozen_notation(notation).is_mark_undecided(
+                name, shape
+            ):
                 comma = FixedNotation(notation.get_kind(name), NumberFormat(","))
                 is_selected, _ = match_valid_cells(
                     replace(column, notation=comma), self.match_cells

@@ -7,6 +7,9 @@ from exactring.compat.readers.exclusions.local_days import (
     DAY_READING,
     TIME_READING,
 )
+from exactring.compat.readers.version_rules import (
+    get_frozen_notation,
+)
 from exactring.datasets.stored_notation import CellReading
 from exactring.ingest.sources.arrow_types import SECONDS_PER_DAY, has_text_type
 from exactring.ingest.sources.chunk import Column
@@ -34,10 +37,10 @@ def record_days(column: Column) -> None:
         column = column.take_rows(np.flatnonzero(match_pattern(column.cells, _DATE_START)))
     if len(column.cells) > 0:
         readings = list_day_readings(column, parse_valid_dates(column))
-        column.notation.record_selection(column.name, readings)
+        get_frozen_notation(column.notation).record_selection(column.name, readings)
 
 
 def _is_decided(column: Column) -> bool:
     return not {DAY_READING, TIME_READING}.isdisjoint(
-        column.notation.get_stored_readings(column.name)
+        get_frozen_notation(column.notation).get_stored_readings(column.name)
     )

@@ -23,6 +23,7 @@ from exactring.compat.readers.exclusions.option_values import (
     list_filter_texts,
     read_date,
 )
+from exactring.compat.readers.key_decisions import RESTORED_READING
 from exactring.datasets.manifest import ValueRules
 from exactring.datasets.stored_notation import NOTATION_NAME, StoredNotation, read_notation
 from exactring.errors import InputError
@@ -35,7 +36,6 @@ from exactring.ingest.values.dates import (
     list_date_formats,
     parse_date,
 )
-from exactring.ingest.values.key_decisions import RESTORED_READING
 from exactring.ingest.values.notation import FixedNotation, Notation
 from exactring.ingest.values.text import (
     build_text_array,

@@ -38,6 +38,11 @@ from exactring.compat.readers.exclusions.key_variants import (
 from exactring.compat.readers.exclusions.local_days import restore_days
 from exactring.compat.readers.exclusions.matchers import FilterMatcher, build_matcher
 from exactring.compat.readers.exclusions.range_variants import build_range_variant_matchers
+from exactring.compat.readers.key_decisions import RESTORED_READING
+from exactring.compat.readers.version_rules import (
+    FrozenNotation,
+    get_frozen_notation,
+)
 from exactring.datasets.bitmaps import get_bitmap_name, open_bitmap
 from exactring.datasets.manifest import (
     ColumnKind,
@@ -60,7 +65,6 @@ from exactring.ingest.options import ColumnFilter, normalize_name
 from exactring.ingest.sources.chunk import Column, Mask, convert_to_mask
 from exactring.ingest.sources.lines import split_lines
 from exactring.ingest.values.dates import parse_dates
-from exactring.ingest.values.key_decisions import RESTORED_READING
 from exactring.ingest.values.keys import (
     clear_missing_values,
     encode_keys,
@@ -119,7 +123,7 @@ def _format_present_keys(column: Column, kind: ColumnKind, is_exact: bool) -> pa
             readings, restored = list_day_readings(column, seconds), restore_days(column)
             days = seconds if restored is column else parse_valid_dates(restored)
             readings += [RESTORED_READING] * (not np.array_equal(days, seconds, equal_nan=True))
-            column.notation.record_keys(column.name, readings)
+            get_frozen_notation(column.notation).record_keys(column.name, readings)
         ticks = np.nan_to_num(seconds, posinf=2**53, neginf=-(2**53)).astype("datetime64[s]")
         stamps = pa.array(ticks, mask=np.isnan(seconds))
         if is_exact and (fractions := parse_second_fractions(column)).null_count < len(stamps):
@@ -130,7 +134,7 @@ def _format_present_keys(column: Column, kind: ColumnKind, is_exact: bool) -> pa
         return parse_texts(Column(column.name, column.spelling, stamps))
     if is_exact:
         keys = _format_exact_keys(column, kind)
-        column.notation.record_keys(column.name, list_key_readings(column))
+        get_frozen_notation(column.notation).record_keys(column.name, list_key_readings(column))
         global_codes = list_global_codes(column.rules, column.name)
         return pc.coalesce(keys, find_hidden_keys(column, global_codes)) if global_codes else keys
     texts = parse_texts(column)
@@ -176,9 +180,7 @@ def _get_stored_notation(manifest: Manifest, name: str) -> Notation:
     for column in manifest.key_columns:
         if column.name == name and column.kind:
             return FixedNotation(column.kind)
-    notation = Notation()
-    notation.reader_version = 3
-    return notation
+    return FrozenNotation(3)
 
 
 def find_matching_records(

@@ -29,6 +29,9 @@ from exactring.compat.readers.exclusions.legacy_layouts import match_released_la
 from exactring.compat.readers.exclusions.local_days import remove_midnight_offsets
 from exactring.compat.readers.exclusions.packed_days import refuse_packed_days
 from exactring.compat.readers.exclusions.unreadable_dates import refuse_unreadable_dates
+from exactring.compat.readers.version_rules import (
+    get_frozen_notation,
+)
 from exactring.datasets.manifest import RESERVED_CATEGORY_COUNT
 from exactring.datasets.stored_exclusions import StoredExclusion
 from exactring.datasets.stored_notation import CellReading
@@ -184,7 +187,7 @@ class VariantMatcher:
             self.distinct_keys.update(keys.take(distinct_rows).to_pylist())
             rows = np.setdiff1d(rows, distinct_rows)
         if self._index.has_second_forms and match_pattern(texts.take(rows), _GROUPED).any():
-            column.notation.record_selection(self.name, [_GROUPED_READING])
+            get_frozen_notation(column.notation).record_selection(self.name, [_GROUPED_READING])
         self._is_group_matched[groups[np.isin(owners, rows) & (groups >= 0)]] = True
         with self._lock:
             examples = {*self._examples, *keys.take(rows).to_pylist()}
@@ -356,11 +359,13 @@ def _encode_variant_keys(column: Column) -> CellKeys:
     cells = pc.utf8_trim(column.cells.take(rows), SPACES).cast(pa.large_string())
     if not (is_grouped := match_pattern(cells, _GROUPED)).any():
         return encoded
-    if _GROUPED_READING not in notation.get_stored_readings(name):
+    if _GROUPED_READING not in get_frozen_notation(notation).get_stored_readings(name):
         has_decimal_comma = notation.find_key_format(name, "1,234").decimal_mark == ","
-        if not (has_decimal_comma and notation.is_mark_inherited(name, "1,234")):
+        if not (
+            has_decimal_comma and get_frozen_notation(notation).is_mark_inherited(name, "1,234")
+        ):
             return encoded
-        notation.record_selection(name, [_GROUPED_READING])
+        get_frozen_notation(notation).record_selection(name, [_GROUPED_READING])
     is_converted = is_grouped & convert_to_mask(pc.not_equal(cells, encoded.texts))
     texts = pc.if_else(is_converted, cells, encoded.texts)
     return CellKeys(texts, pc.if_else(is_converted, None, encoded.numbers), encoded.codes)
@@ -407,7 +412,9 @@ def read_keys(column: Column, encode_cells: Callable[[Column], _T]) -> Iterator[
         results.append(encode_cells(part))
         return np.zeros(len(part.cells), np.bool_)
 
-    for file_index, parts in enumerate(column.notation.read_files(column.name)):
+    for file_index, parts in enumerate(
+        get_frozen_notation(column.notation).read_files(column.name)
+    ):
         for cells in map(column.notation.normalize_cells, parts):
             match_valid_cells(replace(column, cells=cells), add_cells)
             if results:

@@ -9,6 +9,9 @@ from dataclasses import replace
 import pyarrow as pa
 import pyarrow.compute as pc
 
+from exactring.compat.readers.version_rules import (
+    get_frozen_notation,
+)
 from exactring.datasets.stored_notation import CellReading
 from exactring.ingest.sources.arrow_types import has_text_type
 from exactring.ingest.sources.chunk import Column
@@ -37,6 +40,6 @@ def remove_midnight_offsets(column: Column) -> Column:
 
 def restore_days(column: Column) -> Column:
     """Apply remove_midnight_offsets if an earlier dataset had only whole days in the column."""
-    stored = column.notation.get_stored_readings(column.name)
+    stored = get_frozen_notation(column.notation).get_stored_readings(column.name)
     has_only_days = DAY_READING in stored and TIME_READING not in stored
     return remove_midnight_offsets(column) if has_only_days else column

@@ -8,6 +8,9 @@ from collections.abc import Sequence
 
 import msgspec
 
+from exactring.compat.readers.version_rules import (
+    get_frozen_notation,
+)
 from exactring.datasets.manifest import ValueRules
 from exactring.errors import InputError
 from exactring.ingest.options import ColumnFilter, normalize_name
@@ -112,7 +115,7 @@ class FilterNotation:
     def _has_period_cells(self, notation: Notation, name: str) -> bool:
         """Return whether one of the column's first values has a period format of all columns."""
         texts: list[str] = []
-        files = notation.read_files(name) if self._period_formats else ()
+        files = get_frozen_notation(notation).read_files(name) if self._period_formats else ()
         for cells in map(notation.normalize_cells, itertools.chain.from_iterable(files)):
             with contextlib.suppress(CellError):
                 present = parse_texts(Column(name, name, cells)).drop_null()

@@ -17,12 +17,14 @@ from exactring.compat.readers.exclusions.option_values import (
     read_date,
 )
 from exactring.compat.readers.exclusions.packed_days import PACKED_MONTH, refuse_packed_days
+from exactring.compat.readers.version_rules import (
+    get_date_like_pattern,
+)
 from exactring.datasets.manifest import ColumnKind, ValueRules
 from exactring.errors import InputError
 from exactring.ingest.options import ColumnFilter, normalize_name
 from exactring.ingest.sources.chunk import Column, Mask, convert_to_mask
 from exactring.ingest.values.dates import (
-    build_date_like_pattern,
     count_period_days,
     has_date_format,
     is_period_format,
@@ -117,7 +119,7 @@ class ValueRange:
         are_numbers = bool(match_pattern(ends, _NUMBER).all())
         if are_numbers and notation.kind != "date":
             return "number", ends.to_pylist()
-        date_pattern = f"^{build_date_like_pattern(column.notation.reader_version)}$"
+        date_pattern = f"^{get_date_like_pattern(column.notation)}$"
         is_date = match_pattern(column.cells, date_pattern).any()
         if notation.kind == "date" or (is_date and not any(map(_SORTABLE_CODE.fullmatch, texts))):
             raise InputError(f"{self._start}; write both as ISO dates, like 2020-01-31")

@@ -28,6 +28,9 @@ from exactring.compat.readers.exclusions.legacy_dates import ReleasedDateMatcher
 from exactring.compat.readers.exclusions.matchers import build_matcher
 from exactring.compat.readers.exclusions.option_values import build_value_column, list_filter_texts
 from exactring.compat.readers.exclusions.range_variants import build_range_variant_matchers
+from exactring.compat.readers.version_rules import (
+    get_frozen_notation,
+)
 from exactring.datasets.manifest import ValueRules
 from exactring.datasets.stored_exclusions import (
     VARIANT_KINDS,
@@ -167,7 +170,10 @@ class RowFilter:
         another exclusion selects its row.
         """
         get_column = _cache_columns(chunk, self._rules, chunk.notation.get_selection_notation())
-        match_counts, is_exact = is_excluded.astype(np.int32), chunk.notation.reader_version > 3
+        match_counts, is_exact = (
+            is_excluded.astype(np.int32),
+            get_frozen_notation(chunk.notation).reader_version > 3,
+        )
         # The rows in which no variant is sought, by column. Reader version 3 had one mask for all.
         has_value = defaultdict[str, Mask]((is_excluded & (not is_exact)).copy)
         unchecked: list[tuple[str, Callable[[Column], Mask], Mask, Mask]] = []
@@ -183,7 +189,9 @@ class RowFilter:
                 unchecked.append((name, match_cells, is_match, is_code))
         for name in {name for name, _, _ in self._matchers} if is_exact and checks_cells else ():
             record_days(get_column(name))
-        for variants in self._variant_matchers if chunk.notation.reader_version > 2 else ():
+        for variants in (
+            self._variant_matchers if get_frozen_notation(chunk.notation).reader_version > 2 else ()
+        ):
             rows = np.flatnonzero(~has_value[variants.name if is_exact else ""])
             column = get_column(variants.name).take_rows(rows)
             match_counts[rows] += match_valid_cells(column, variants.match_rows)[0]

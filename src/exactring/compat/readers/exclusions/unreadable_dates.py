@@ -11,10 +11,12 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from exactring.compat.readers.exclusions.carried_exclusions import convert_valid_cells
+from exactring.compat.readers.version_rules import (
+    get_date_like_pattern,
+)
 from exactring.ingest.sources.arrow_types import has_text_type
 from exactring.ingest.sources.chunk import Column, Mask, convert_to_mask
 from exactring.ingest.values.dates import (
-    build_date_like_pattern,
     get_month_number,
     parse_dates,
 )
@@ -29,7 +31,7 @@ def refuse_unreadable_dates(column: Column, match_forms: Callable[[pa.Array], Ma
     if not has_text_type(column.cells):
         return
     texts = pc.utf8_trim(column.cells, SPACES)
-    pattern = f"^{build_date_like_pattern(column.notation.reader_version)}$"
+    pattern = f"^{get_date_like_pattern(column.notation)}$"
     if not (is_date_like := match_pattern(texts, pattern)).any():
         return
     days = pc.replace_substring_regex(texts, r"\d\d?:\d\d[\d:.]*", " ")

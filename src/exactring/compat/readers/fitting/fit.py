@@ -10,6 +10,9 @@ import pyarrow as pa
 
 from exactring.compat.readers.fitting.passes import Passes
 from exactring.compat.readers.fitting.schema import Schema
+from exactring.compat.readers.version_rules import (
+    get_inference_rules,
+)
 from exactring.datasets.manifest import (
     CategoricalColumn,
     NumericColumn,
@@ -64,7 +67,9 @@ class _Fitter:
         names = self._parser.categorical_names
         self._provisional_names = schema.list_provisional_features("text")
         self._is_provisional = np.isin(names, self._provisional_names)
-        self._profiles = KindProfiles(names, self._data.rules, self._data.reader_version)
+        self._profiles = KindProfiles(
+            names, self._data.rules, get_inference_rules(self._data.reader_version)
+        )
         self.vocabularies: list[pa.Array] = [None] * len(names)
         self._sentinels: dict[str, list[Sentinels]] = {}  # the refused ones, by column
 

@@ -8,6 +8,9 @@ import numpy as np
 
 from exactring.compat.readers.exclusions.option_values import FilterNotation
 from exactring.compat.readers.exclusions.row_filter import RowFilter, match_in_any_notation
+from exactring.compat.readers.version_rules import (
+    get_frozen_notation,
+)
 from exactring.datasets.manifest import ValueRules
 from exactring.datasets.stored_exclusions import (
     EXCLUSIONS_NAME,
@@ -75,7 +78,7 @@ class RowSelector:
     def read_filters(self, notation: Notation) -> None:
         """Read the values of the options in notation, that of the first file, with its kinds."""
         self._assumed_filters, notation = [], notation.get_selection_notation()
-        reading = self._find_notations(notation), notation.reader_version
+        reading = self._find_notations(notation), get_frozen_notation(notation).reader_version
         if reading != (self._notations, self._reader_version):
             self.row_filter = self._build_filter(notation)
             self._notations, self._reader_version = reading
@@ -97,7 +100,7 @@ class RowSelector:
         return {
             name: stored.get(name)
             or ExclusionReading(kind=notation.get_kind(name), decimal_mark=marks.get(name))
-            for name in (names if notation.reader_version > 3 else ())
+            for name in (names if get_frozen_notation(notation).reader_version > 3 else ())
         }
 
     def get_original_readings(self) -> dict[str, tuple[CellReading, ...]] | None:
@@ -182,13 +185,18 @@ class RowSelector:
         return convert_ranges_to_mask(self._excluded_ranges, start, stop)
 
     def _build_filter(self, notation: Notation) -> RowFilter:
-        notations, version = self._find_notations(notation), notation.reader_version
+        notations, version = (
+            self._find_notations(notation),
+            get_frozen_notation(notation).reader_version,
+        )
         return RowFilter(
             self._filters, notations, self._carried, self._rules, version, self._key_names
         )
 
     def _find_notations(self, notation: Notation) -> list[FixedNotation | None]:
         return [
-            source.find_notation(notation, name) if notation.reader_version > 3 else None
+            source.find_notation(notation, name)
+            if get_frozen_notation(notation).reader_version > 3
+            else None
             for name, source in self._filter_notations
         ]

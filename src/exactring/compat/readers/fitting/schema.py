@@ -15,6 +15,9 @@ from typing import Any
 import numpy as np
 
 from exactring.compat.readers.fitting.prepare_input import PrepareInput
+from exactring.compat.readers.version_rules import (
+    get_inference_rules,
+)
 from exactring.datasets.manifest import ColumnKind
 from exactring.errors import InputError
 from exactring.ingest.features import FeatureParser
@@ -143,7 +146,7 @@ class Schema:
                 )
 
     def _build_profiles(self, names: list[str]) -> KindProfiles:
-        return KindProfiles(names, self._rules, self._data.reader_version)
+        return KindProfiles(names, self._rules, get_inference_rules(self._data.reader_version))
 
     def _assign_kinds(self, is_final: bool = True) -> None:
         options = self._data.options

@@ -29,6 +29,10 @@ _ARROW_CODECS = {".gz": "gzip", ".zst": "zstd", ".lz4": "lz4"}
 _QUOTE, _LINE_FEED, _CARRIAGE_RETURN, _SPACE, _TAB = b'"\n\r \t'
 
 
+class UnclosedQuoteError(InputError):
+    """A stream ends inside a quoted field, or one record exceeds MAX_RECORD_BYTES."""
+
+
 class Block(NamedTuple):
     content: Bytes
     first_line: int
@@ -133,14 +137,16 @@ def check_zero_bytes(block: Block, separator: str, field_count: int, source_name
 
 
 @contextlib.contextmanager
-def open_as_utf8(source: Source, dialect: Dialect) -> Iterator[pa.NativeFile]:
+def open_as_utf8(
+    source: Source, dialect: Dialect, reads_all_xz_streams: bool = True
+) -> Iterator[pa.NativeFile]:
     """Open source, decompressed according to its suffix and transcoded from dialect.encoding."""
     path, suffix = source.path, source.suffix
     with contextlib.ExitStack() as stack:
         # Arrow's own files are read without the GIL.
         is_native = not isinstance(path, S3Path) and suffix not in (*DECOMPRESSORS, ".zip")
         file = stack.enter_context(pa.OSFile(str(path)) if is_native else source.open_file())
-        if suffix == ".xz" and dialect.reader_version < 4:
+        if suffix == ".xz" and not reads_all_xz_streams:
             stream = pa.PythonFile(stack.enter_context(lzma.open(file)), "r")
         elif suffix in DECOMPRESSORS:
             stream = pa.PythonFile(io.BufferedReader(MultiStreamReader(file, suffix)), "r")
@@ -152,6 +158,19 @@ def open_as_utf8(source: Source, dialect: Dialect) -> Iterator[pa.NativeFile]:
         else:
             stream = stack.enter_context(pa.input_stream(file, _ARROW_CODECS.get(suffix)))
         yield pa.transcoding_input_stream(stream, codecs.lookup(dialect.encoding).name, "utf-8")
+
+
+def has_byte_offsets(source: Source, dialect: Dialect) -> bool:
+    """Return whether open_as_utf8 gives the bytes of the file unchanged."""
+    is_compressed = source.suffix in (*DECOMPRESSORS, *_ARROW_CODECS, ".zip")
+    return not is_compressed and codecs.lookup(dialect.encoding).name == "utf-8"
+
+
+@contextlib.contextmanager
+def open_byte_range(source: Source, start: int, stop: int) -> Iterator[pa.NativeFile]:
+    is_remote = isinstance(source.path, S3Path)
+    with pa.PythonFile(source.open_file(), "r") if is_remote else pa.OSFile(source.name) as file:
+        yield file.get_stream(start, stop - start)
 
 
 def _fill_buffer(stream: pa.NativeFile, buffer: Bytes) -> int:
@@ -171,7 +190,7 @@ def cut_block(block: Block, separator: str, byte_count: int) -> Block:
 
 
 def split_blocks(
-    stream: pa.NativeFile, start: Block, separator: str, source_name: str
+    stream: pa.NativeFile, start: Block, separator: str, source_name: str, ends_file: bool = True
 ) -> Iterator[Block]:
     """Yield the records of start.content, already read from stream, and of all that follows."""
     remainder, line = start.content, start.first_line
@@ -189,11 +208,11 @@ def split_blocks(
         end = _find_last_record_end(content[:scanned_size], ord(separator), _TAIL_BYTES)
         if end > 0:
             line_count = _count_lines(content[: end + 1])
-            yield Block(content[:end], line, line_count, is_last)
+            yield Block(content[:end], line, line_count, is_last and ends_file)
             line += line_count
         remainder = content[end:size]
         if len(remainder) > (1 if is_last else MAX_RECORD_BYTES + size - scanned_size):
-            raise InputError(
+            raise UnclosedQuoteError(
                 f"{source_name}, line {line}: a quote is never closed, or the record is longer "
                 f"than the limit of {MAX_RECORD_BYTES} bytes"
             )

@@ -62,15 +62,15 @@ def check_quotes(block: Block, header: Header, request: ReadRequest, source_name
     """Raise InputError if a quote in block joins rows or cells, or is escaped with a backslash."""
     content, span = block.content, np.array([0, -1])
     separator, field_count = header.separator, len(header.names)
-    reader_version = request.dialect.reader_version
+    refuses_joined_cells = request.file_rules.refuses_joined_cells
     arguments = ord(separator), max(1, field_count - 1), span
     while (fault := _find_suspect_field(content, int(span[1]) + 1, *arguments)) >= 0:
-        if fault == _JOINS_CELLS and reader_version < 4:
+        if fault == _JOINS_CELLS and not refuses_joined_cells:
             continue
         if fault == _MULTI_LINE and not (
             _spans_records(content, span, separator, field_count)
             or (
-                reader_version > 3
+                refuses_joined_cells
                 and _has_record_layout(content, span, separator, field_count)
                 and not _has_words_for_numbers(content, span, separator, request.missing_values)
             )

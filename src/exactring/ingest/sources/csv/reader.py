@@ -9,7 +9,7 @@ import threading
 import zipfile
 import zlib
 from collections.abc import Callable, Iterator
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 import pyarrow as pa
@@ -24,6 +24,7 @@ from exactring.ingest.sources.csv.blocks import (
     check_zero_bytes,
     cut_block,
     open_as_utf8,
+    open_byte_range,
     split_blocks,
 )
 from exactring.ingest.sources.csv.header import (
@@ -49,28 +50,69 @@ _LINE = re.compile(rb"[^\r\n]*(?:\r\n?|\n|\Z)")
 READ_ERRORS = (OSError, EOFError, lzma.LZMAError, zipfile.BadZipFile, zlib.error, RuntimeError)
 
 
-def split_csv_source(source: Source, request: ReadRequest) -> Iterator[Callable[[], Chunk]]:
+class ByteRange(NamedTuple):
+    """Whole records of a file for which has_byte_offsets holds."""
+
+    start: int
+    stop: int
+    first_line: int
+    ends_file: bool
+
+
+class CsvHead(NamedTuple):
+    header: Header
+    header_size: int  # in bytes, of everything before the first record
+    rest: Block  # the bytes after the header that were read with it
+
+
+def read_csv_head(source: Source, request: ReadRequest) -> CsvHead | None:
+    """Return None for an empty file."""
+    with _open_source(source, request) as stream:
+        return _read_head(stream, source, request)
+
+
+def split_csv_source(
+    source: Source, request: ReadRequest, byte_range: ByteRange | None = None
+) -> Iterator[Callable[[], Chunk]]:
     """Read source sequentially, and yield for each block a thread-safe function that parses it."""
+    with _open_source(source, request) as stream, contextlib.ExitStack() as stack:
+        if (head := _read_head(stream, source, request)) is None:
+            return
+        header, start, ends_file = head.header, head.rest, True
+        parser = _BlockParser(source, request, header)
+        if byte_range is not None:
+            parser.set_sample(head.rest)
+            stream = stack.enter_context(open_byte_range(source, *byte_range[:2]))
+            start, ends_file = Block(start.content[:0], byte_range.first_line), byte_range.ends_file
+        for block in split_blocks(stream, start, header.separator, source.name, ends_file):
+            is_first = block.first_line == head.rest.first_line
+            for part in parser.split_first_block(block) if is_first else [block]:
+                yield functools.partial(parser.parse_block, part)
+
+
+@contextlib.contextmanager
+def _open_source(source: Source, request: ReadRequest) -> Iterator[pa.NativeFile]:
+    reads_all_xz_streams = request.file_rules.reads_all_xz_streams
     try:
-        with open_as_utf8(source, request.dialect) as stream:
-            head = stream.read(HEAD_BYTES)
-            if len(head) < HEAD_BYTES and not head.decode("utf-8", "replace").strip(SPACES):
-                if request.dialect.reader_version > 3:
-                    check_zero_bytes(Block(np.frombuffer(head, np.uint8), 1), ",", 1, source.name)
-                return
-            header = find_header(head, request, source.name)
-            parser = _BlockParser(source, request, header)
-            lines = itertools.islice(_LINE.finditer(head), header.line_count)
-            header_size = max((line.end() for line in lines), default=0)
-            start = Block(np.frombuffer(head, np.uint8)[header_size:], header.line_count + 1)
-            for block in split_blocks(stream, start, header.separator, source.name):
-                is_first = block.first_line == start.first_line
-                for part in parser.split_first_block(block) if is_first else [block]:
-                    yield functools.partial(parser.parse_block, part)
+        with open_as_utf8(source, request.dialect, reads_all_xz_streams) as stream:
+            yield stream
     except UnicodeError as error:
         raise build_encoding_error(source.name, request) from error
     except READ_ERRORS as error:
         raise InputError(f"cannot read {source.name}: {error}") from error
+
+
+def _read_head(stream: pa.NativeFile, source: Source, request: ReadRequest) -> CsvHead | None:
+    head = stream.read(HEAD_BYTES)
+    content = np.frombuffer(head, np.uint8)
+    if len(head) < HEAD_BYTES and not head.decode("utf-8", "replace").strip(SPACES):
+        if request.file_rules.refuses_zero_bytes:
+            check_zero_bytes(Block(content, 1), ",", 1, source.name)
+        return None
+    header = find_header(head, request, source.name)
+    lines = itertools.islice(_LINE.finditer(head), header.line_count)
+    header_size = max((line.end() for line in lines), default=0)
+    return CsvHead(header, header_size, Block(content[header_size:], header.line_count + 1))
 
 
 def _skip_blank_row(row: Any) -> str:
@@ -83,37 +125,47 @@ class _BlockParser:
         self._selection: Selection = request.select_columns(source, header.names)
         self._field_names = [str(position) for position in range(len(header.names))]
         self._selected_fields = [str(position) for position in self._selection.positions.values()]
-        self._version = request.dialect.reader_version
+        self._rules = request.file_rules
         self._sample: Block | None = None  # until _plan_blocks has used it
         self._plan_lock = threading.Lock()
         self._probes = self._selected_fields[:1]
         self._modes: Int64Array | None = None
+        self._fraction_names: frozenset[str] = frozenset()
         if header.title_row_count > 0:
             request.warn(
                 f"{source.name}: {header.title_row_count} rows above the column names are skipped"
             )
 
+    def set_sample(self, head: Block) -> None:
+        """Let the bytes after the header decide _plan_blocks, so that all byte ranges agree."""
+        byte_count = min(_SAMPLE_BYTES, len(head.content) - 1)
+        writable = head._replace(content=head.content[: byte_count + 1].copy())
+        self._sample = cut_block(writable, self._header.separator, byte_count)
+
     def split_first_block(self, block: Block) -> list[Block]:
         """Keep the first rows for _plan_blocks. Only they need be text if the rest is large."""
-        sample = self._sample = cut_block(block, self._header.separator, _SAMPLE_BYTES)
+        sample = cut_block(block, self._header.separator, _SAMPLE_BYTES)
         size, line_count = len(sample.content), sample.line_count
         if not self._request.number_columns or not 0 < _MIN_SPLIT_FACTOR * size < len(
             block.content
         ):
-            self._sample = sample._replace(is_last=block.is_last)
+            self._sample = self._sample or sample._replace(is_last=block.is_last)
             return [block]
+        self._sample = self._sample or sample
         first_line, rest_count = block.first_line + line_count, block.line_count - line_count
         return [sample, Block(block.content[size:], first_line, rest_count, block.is_last)]
 
     def parse_block(self, block: Block) -> Chunk:
         separator, field_count = self._header.separator, len(self._header.names)
         is_first = block.first_line == self._header.line_count + 1
-        if self._version > 3:
+        if self._rules.refuses_zero_bytes:
             check_zero_bytes(block, separator, field_count, self._source.name)
         self._plan_blocks()
         records, footer_count = BlockRecords(block, separator, field_count), 0
         if block.is_last:
-            line, footer_count = records.remove_footer(self._request.dialect, self._source.name)
+            line, footer_count = records.remove_footer(
+                self._request.dialect, self._source.name, self._rules.confirms_non_records
+            )
             if footer_count > 0 and self._request.dialect.footer_rows is None:
                 self._request.warn(
                     f"{self._source.name}: {footer_count} lines of text below the table are "
@@ -121,7 +173,8 @@ class _BlockParser:
                 )
         kept_rows: Int64Array | range = range(block.line_count)
         table, is_undecodable = None, np.zeros(0, np.bool_)
-        if self._modes is not None and not is_first and is_utf8(block.content):
+        needs_text = is_first and self._request.needs_cells
+        if self._modes is not None and not needs_text and is_utf8(block.content):
             table = csv_fields.split_fields(block, separator, self._modes)
         if table is None or self._may_have_non_records(table):
             table = self._read_table(records, footer_count > 0)
@@ -141,11 +194,12 @@ class _BlockParser:
                 footer_count,
                 [self._header.names[int(field)].strip() for field in self._probes],
                 read_amounts(table.select(self._probes)),
-                self._version > 3,
+                self._rules.finds_inner_summaries,
             )
             if is_first:
                 _ = records.spans  # on this thread, because the sequential one will need them
-        table = table.rename_columns([*self._selection.positions] or table.column_names)
+        if self._request.needs_cells:
+            table = table.rename_columns([*self._selection.positions] or table.column_names)
 
         def describe_row(row: int) -> str:
             return f"{self._source.name}, line {records.find_line(kept_rows[row])}"
@@ -161,6 +215,8 @@ class _BlockParser:
                 np.flatnonzero(is_undecodable),
                 lambda row: build_encoding_error(describe_row(row), self._request),
             ),
+            line_count=block.line_count,
+            fraction_names=self._fraction_names,
         )
 
     def _plan_blocks(self) -> None:
@@ -172,14 +228,18 @@ class _BlockParser:
             with contextlib.suppress(pa.ArrowInvalid):
                 handler = (lambda _: "skip") if is_utf8(sample.content) else None
                 self._probes = choose_probes(self._run_parser(sample, handler))
-            if self._request.number_columns and not sample.is_last:
+            if not self._request.needs_cells:
+                label_position = self._selection.positions.get(self._request.label or "", 0)
+                self._modes = np.full(len(self._field_names), csv_fields.SKIPPED)
+                self._modes[[label_position, *map(int, self._probes)]] = csv_fields.TEXT
+            elif self._request.number_columns and not sample.is_last:
                 modes = np.full(len(self._field_names), csv_fields.SKIPPED)
                 for name, position in self._selection.positions.items():
                     is_number = name in self._request.number_columns
                     is_number &= str(position) not in self._probes
                     modes[position] = csv_fields.FRACTION if is_number else csv_fields.TEXT
                 self._modes = csv_fields.choose_modes(sample, self._header.separator, modes)
-                if self._modes is not None and self._version > 3:
+                if self._modes is not None and self._rules.confirms_decimal_points:
                     self._check_fraction_modes(self._modes)
 
     def _check_fraction_modes(self, modes: Int64Array) -> None:
@@ -188,6 +248,8 @@ class _BlockParser:
             is_fraction = modes[position] == csv_fields.FRACTION
             if is_fraction and not self._request.has_decimal_point(name, self._header.separator):
                 modes[position] = csv_fields.TEXT
+            elif is_fraction:
+                self._fraction_names |= {name}
 
     def _read_table(self, records: BlockRecords, has_blank_lines: bool) -> pa.Table:
         block = records.block
@@ -250,7 +312,9 @@ class _BlockParser:
         is_header, is_blank = self._compare_rows(table)
         # A row with only an identifier is a record. A label and another name prove a header.
         is_header_certain = self._request.label is not None and table.num_columns > 1
-        is_doubtful = is_blank & (self._version > 3) if is_header_certain else is_header | is_blank
+        is_doubtful = is_header | is_blank
+        if is_header_certain:
+            is_doubtful = is_blank & self._rules.confirms_non_records
         if table.num_columns < len(self._field_names) and is_doubtful.any():
             table = self._run_parser(block, _skip_blank_row, reads_all=True)
             is_whole_header, is_blank = self._compare_rows(table)
@@ -271,7 +335,8 @@ class _BlockParser:
             cells = pc.ascii_trim(table[field_name].combine_chunks(), SPACES)
             name = self._header.names[int(field_name)].encode().strip(SPACES.encode())
             texts = [b"", None, name]
-            if field_name == "0" and self._version > 3:  # quotes after a byte order mark are text
+            # Quotes after a byte order mark are text.
+            if field_name == "0" and self._rules.confirms_non_records:
                 texts.append(b'"%s"' % name)
             positions = convert_to_numpy(pc.index_in(cells.view(pa.binary()), pa.array(texts)))
             is_header &= positions >= (2 if name else 0)

@@ -50,17 +50,19 @@ class BlockRecords:
     def find_line(self, row: int) -> int:
         return self.block.find_line(self.spans[row, 0])
 
-    def remove_footer(self, dialect: Dialect, source_name: str) -> tuple[int, int]:
+    def remove_footer(
+        self, dialect: Dialect, source_name: str, confirms_notes: bool
+    ) -> tuple[int, int]:
         """Blank the lines below the table in a file's last block.
 
         Return the number of the first one, and the count of those that were not empty.
         """
         row_count = len(self.spans)
-        if dialect.reader_version > 3 and row_count > 2:
+        if confirms_notes and row_count > 2:
             self._usual_gap_bytes = int((self.spans[1:, 0] - self.spans[:-1, 1]).min())
         if dialect.footer_rows is None:
             first_row = row_count - self._count_notes(bool(dialect.keeps_padded_notes))
-            if first_row == row_count - 1 and dialect.reader_version > 3:
+            if first_row == row_count - 1 and confirms_notes:
                 first_row += self._is_truncated_record(first_row)
         else:
             first_row, remaining_count = row_count, dialect.footer_rows

@@ -8,6 +8,7 @@ in any language and at any file size, and the candidate's own text decides.
 import re
 from typing import Any, NamedTuple
 
+import msgspec
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
@@ -213,15 +214,58 @@ def _describe_text(fields: list[str], neighbours: list[list[str]]) -> _RowText:
     return _RowText(word, caption is not None, len(words), not peers, gap_count, filled_count)
 
 
+class ProbeSums(msgspec.Struct, frozen=True):
+    """The values of one probe column in consecutive rows."""
+
+    total: float = 0
+    count: int = 0
+    first: float = 0
+    minimum: float = 0
+    maximum: float = 0
+
+    def add_later(self, later: "ProbeSums") -> "ProbeSums":
+        if self.count == 0 or later.count == 0:
+            return self if self.count else later
+        bounds = min(self.minimum, later.minimum), max(self.maximum, later.maximum)
+        return ProbeSums(self.total + later.total, self.count + later.count, self.first, *bounds)
+
+
+def sum_probes(rows: CsvRows) -> list[ProbeSums]:
+    columns = (values[~np.isnan(values)] for values in rows.amounts[:, :, 0])
+    return [
+        ProbeSums(float(x.sum()), len(x), float(x[0]), float(x.min()), float(x.max()))
+        if len(x) > 0
+        else ProbeSums()
+        for x in columns
+    ]
+
+
+def encode_sums_as_state(sums: list[ProbeSums], row_count: int) -> bytes:
+    """Return the state of a SummaryFinder after row_count rows with sums and without a summary."""
+    states = []
+    for item in sums:
+        spread = max(item.maximum - item.first, item.first - item.minimum)
+        magnitude = max(item.maximum, -item.minimum)
+        states.append([[item.total, item.count, magnitude, item.first, spread]] * 2)
+    return msgspec.msgpack.encode([states, [], row_count, _MAX_MISS_COUNT])
+
+
 class SummaryFinder:
-    """Receives the chunks of one file in order."""
+    """Receives the chunks of one file in order, from its start or from a result of encode_state."""
 
     STATE_FIELDS = "_states", "_captions", "_row_count", "_miss_count"
 
-    def __init__(self) -> None:
+    def __init__(self, state: bytes = b"") -> None:
         self._states = np.zeros((0, 2, _SPREAD + 1))
         self._captions: set[str] = set()
         self._row_count = self._miss_count = 0
+        if state:
+            states, captions, self._row_count, self._miss_count = msgspec.msgpack.decode(state)
+            self._states, self._captions = np.array(states, np.float64), set(captions)
+
+    def encode_state(self) -> bytes:
+        counts = self._row_count, self._miss_count
+        return msgspec.msgpack.encode([self._states.tolist(), sorted(self._captions), *counts])
 
     def find_summaries(self, table: pa.Table, rows: CsvRows) -> dict[int, str]:
         """Return for each summary row of table why it is one."""

@@ -14,11 +14,12 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 
-from exactring.compat.readers.table_reader import TableReader
-from exactring.datasets.manifest import ValueRules
+from exactring.datasets.manifest import ColumnKind, ValueRules
+from exactring.datasets.stored_schema import StoredSchema
 from exactring.engines.parallel import OrderedPool
 from exactring.errors import InputError
 from exactring.ingest.options import Dialect, normalize_name
+from exactring.ingest.plan.new_input import read_input
 from exactring.ingest.sources.arrow_types import has_text_type
 from exactring.ingest.sources.cell_hashes import (
     CellHasher,
@@ -108,7 +109,9 @@ def _read_chunks(
         warn=lambda _: None,
         keeps_invalid_bytes=True,
     )
-    return TableReader([source], request, pool).read_chunks()
+    # As a key of numbers, each column shows its own decimal mark and order of day and month.
+    kinds: dict[str, ColumnKind] = dict.fromkeys([normalize_name(label), *names], "number")
+    return read_input([source], request, ValueRules(), StoredSchema(), None, pool, kinds)
 
 
 class _RowComparison:

@@ -1,0 +1,1 @@
+"""The ReadPlan: how every cell of an input is read, decided before any record is encoded."""

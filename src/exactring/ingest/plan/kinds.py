@@ -1,0 +1,140 @@
+"""The kind of each column, from its role and its sample.
+
+The first rows give a provisional kind, and the scan checks it against every value. Only where that
+leaves a doubt are the column's distinct values counted, so ordinary input is read once.
+"""
+
+import re
+from collections import Counter
+from collections.abc import Iterable, Mapping
+
+import numpy as np
+import pyarrow as pa
+from msgspec.structs import replace
+
+from exactring.datasets.manifest import ColumnKind
+from exactring.errors import InputError
+from exactring.ingest.fit.inference import KindProfiles
+from exactring.ingest.plan.read_plan import ColumnSample, KindProfile, ReadPlan
+from exactring.ingest.plan.sampling import export_profile
+from exactring.ingest.sources.listing import Warn
+from exactring.job.arrays import Int32Array
+
+# What reset_index() and its like call a row index. Only distinct integers make it one.
+_ROW_NUMBER_NAMES = "index", "level_0", "row_nr"
+# What DuckDB and Spark call an unnamed column. In a file without a header, all have such names.
+_GENERATED_NAME = re.compile(r"column[0-9]+|_c[0-9]+")
+
+
+def assign_kinds(plan: ReadPlan, samples: dict[str, ColumnSample]) -> ReadPlan:
+    """Return plan with samples and the kinds that follow from them."""
+    plan, roles = replace(plan, samples=samples), plan.roles
+    profiles = _import_profiles(plan, {name: item.profile for name, item in samples.items()})
+    filled_names = {name for name in samples if profiles.get_counts(name)["all"]}
+    index_names = {
+        x for x in _list_row_number_names(plan) & filled_names if samples[x].has_row_numbers
+    }
+    inferred_names = sorted((roles.inferred & filled_names) - index_names)
+    features: dict[str, ColumnKind] = dict.fromkeys(roles.categorical, "text")
+    for name in roles.numeric:
+        features[name] = "date" if profiles.infer_kind(name, True) == "date" else "number"
+    features |= {name: profiles.infer_kind(name) for name in inferred_names}
+    if not (features := plan.stored.feature_kinds if roles.has_stored_features else features):
+        raise InputError(f"no feature column is left among {list(plan.spellings.values())}")
+    plan = replace(plan, feature_kinds=dict(sorted(features.items())))
+    # An exclusion that selects every value of its column must not lose the column's kind.
+    key_kinds = dict(plan.key_kinds)
+    for name in sorted(roles.keys | roles.compared):
+        if name in filled_names or name not in key_kinds:
+            feature_kind = None if name in roles.keys else plan.get_feature_kind(name)
+            key_kinds[name] = feature_kind or _infer_key_kind(plan, name, profiles)
+    integer_names = tuple(
+        name
+        for name in inferred_names
+        if features[name] == "number"
+        and not (samples[name].is_complete or profiles.get_counts(name)["fraction"])
+    )
+    return replace(plan, key_kinds=key_kinds, integer_names=integer_names)
+
+
+def list_provisional_names(plan: ReadPlan) -> set[str]:
+    """Return the columns whose kind follows from the first rows only."""
+    names = (plan.roles.inferred & plan.feature_kinds.keys()) | plan.roles.keys
+    return {name for name in names if not plan.samples[name].is_complete}
+
+
+def count_key_classes(
+    plan: ReadPlan, keys: pa.Array, column_indices: Int32Array
+) -> dict[str, KindProfile]:
+    """Classify distinct keys, each with its index among the categorical features."""
+    names = [name for name, kind in plan.feature_kinds.items() if kind == "text"]
+    provisional_names = list_provisional_names(plan) & plan.roles.inferred
+    is_kept = np.array([name in provisional_names for name in names], np.bool_)[column_indices]
+    profiles = KindProfiles(names, plan.rules)
+    profiles.add_texts(keys.filter(is_kept), column_indices[is_kept])
+    return {name: export_profile(profiles, name) for name in names if name in provisional_names}
+
+
+def list_uncertain_names(plan: ReadPlan, parts: Iterable[Mapping[str, KindProfile]]) -> list[str]:
+    """Return the categorical features whose keys look like numbers or dates.
+
+    parts are results of count_key_classes, which together received each key once.
+    """
+    totals: dict[str, KindProfile] = {}
+    for part in parts:
+        for name, added in part.items():
+            total = totals.get(name, KindProfile({}, {}))
+            totals[name] = KindProfile(
+                Counter(total.counts) + Counter(added.counts),
+                Counter(total.units) + Counter(added.units),
+            )
+    profiles = _import_profiles(plan, totals)
+    names = totals.keys() & list_provisional_names(plan)
+    return sorted(name for name in names if profiles.infer_kind(name) != "text")
+
+
+def report_inferences(plan: ReadPlan, warn: Warn) -> None:
+    """Warn of the inferences of a resolved plan that a user may want to override."""
+    filled_indices = {split.source_index for split in plan.splits if split.row_count != 0}
+    for index in {*range(len(plan.sources))} - filled_indices:
+        warn(f"{plan.sources[index].name} has no rows")
+    profiles = _import_profiles(plan, {name: x.profile for name, x in plan.samples.items()})
+    for name in sorted(plan.roles.inferred):
+        column, counts = f"column {plan.spellings[name]!r}", profiles.get_counts(name)
+        if name not in plan.feature_kinds:
+            warn(
+                f"{column} {'is a row index' if counts['all'] else 'has no values'} and is ignored"
+            )
+        if plan.feature_kinds.get(name) != "text":
+            continue
+        if profiles.has_codes(name) and counts["number"] == counts["all"]:
+            warn(
+                f"{column} has leading zeros or over 15 digits and is read as categories; pass "
+                "--numeric COLUMN if it holds amounts"
+            )
+        if len(spellings := list(plan.samples[name].missing_spellings)) > 1:
+            warn(
+                f"{column} has {spellings}, which are all read as missing; pass --literal-value "
+                "VALUE for one that is a category"
+            )
+
+
+def _import_profiles(plan: ReadPlan, exported: Mapping[str, KindProfile]) -> KindProfiles:
+    profiles = KindProfiles(list(exported), plan.rules)
+    for name, profile in exported.items():
+        profiles.import_column(name, profile.counts, profile.units)
+    return profiles
+
+
+def _infer_key_kind(plan: ReadPlan, name: str, profiles: KindProfiles) -> ColumnKind:
+    """A key that only resembles a date, like 20-45-77, keeps its text."""
+    kind, share = profiles.infer_kind(name), plan.samples[name].date_share
+    has_dates = share == 1 if name in plan.roles.categorical else share > 0.5
+    is_code = kind == "date" and (not has_dates or profiles.is_doubtful_date(name))
+    return "text" if is_code or profiles.has_durations(name) else kind
+
+
+def _list_row_number_names(plan: ReadPlan) -> set[str]:
+    generated = list(filter(_GENERATED_NAME.fullmatch, plan.spellings))
+    is_first_only = len(generated) == 1 and not re.search("[1-9]", generated[0])
+    return {*_ROW_NUMBER_NAMES, *(generated if is_first_only else ())}

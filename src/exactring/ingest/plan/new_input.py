@@ -1,0 +1,156 @@
+"""Reading rows for an existing model in one pass, as a resolved plan would read them.
+
+The stored schema gives the kinds. A chunk is read as soon as no later cell can change its
+notation; until then, a second reader gathers the evidence ahead of it.
+"""
+
+import itertools
+import math
+import operator
+from collections.abc import Callable, Iterator, Sequence
+from dataclasses import replace as replace_fields
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+from msgspec.structs import replace
+
+from exactring.datasets.manifest import OTHER_CATEGORY, ColumnKind, ValueRules
+from exactring.datasets.stored_schema import StoredSchema
+from exactring.engines.parallel import OrderedPool
+from exactring.ingest.plan.notation_decisions import NotationDecider, may_group_with_points
+from exactring.ingest.plan.notation_evidence import NotationEvidence, gather_notation_evidence
+from exactring.ingest.plan.read_plan import ColumnRoles, PlannedNotation, ReadPlan, Split
+from exactring.ingest.plan.split_reader import PARQUET_READ_AHEAD_SHARE, list_loaders, locate_chunks
+from exactring.ingest.sources.chunk import Chunk, convert_to_mask
+from exactring.ingest.sources.listing import Source
+from exactring.ingest.sources.request import ReadRequest
+from exactring.ingest.sources.source_reader import add_partition_columns
+from exactring.ingest.values.key_shapes import UNAMBIGUOUS_SHAPES, split_by_shape
+from exactring.ingest.values.notation import FixedNotation, NumberFormat
+from exactring.ingest.values.numbers import refuse_ambiguous_marks
+from exactring.ingest.values.text import SPACES, encode_texts
+from exactring.job.arrays import Int32Array
+
+# Returns the stored category of each canonical key, given the index of its column.
+FindCategories = Callable[[pa.Array, Int32Array], Int32Array]
+
+
+def read_input(
+    sources: Sequence[Source],
+    request: ReadRequest,
+    rules: ValueRules,
+    stored: StoredSchema,
+    weight: str | None,
+    pool: OrderedPool,
+    key_kinds: dict[str, ColumnKind] | None = None,
+) -> Iterator[Chunk]:
+    """Yield the non-empty chunks of sources in order, with their global indices and notation.
+
+    key_kinds has the other columns whose cells the caller parses.
+    """
+    plan = ReadPlan(
+        sources=tuple(sources),
+        dialect=request.dialect,
+        rules=rules,
+        stored=_fix_text_marks(stored),
+        label=request.label,
+        weight=weight,
+        roles=ColumnRoles(has_stored_features=True),
+        required_columns=tuple(request.required_columns),
+        feature_kinds=stored.feature_kinds,
+        key_kinds=key_kinds or {},
+    )
+    request = replace_fields(request, converts_periods=stored.converts_periods)
+    decider, currencies = NotationDecider(plan), dict[str, set[str]]()
+    ahead, empty_indices = None, {*range(len(sources))}
+    for chunk, evidence in _read_evidence(plan, request, decider, 0, pool):
+        source_index = chunk.cursor.source_index
+        empty_indices.discard(source_index)
+        while decider.list_open_names(source_index, evidence):
+            ahead = ahead or _read_evidence(plan, request, decider, source_index, pool)
+            if next(ahead, None) is None:
+                break
+        notation = PlannedNotation(plan, decider.decide_notation(source_index))
+        currencies.update(notation.currencies | currencies)
+        notation.currencies = currencies  # a column has one currency in all sources
+        yield replace_fields(chunk, notation=notation)
+    for index in sorted(empty_indices):
+        request.warn(f"{sources[index].name} has no rows")
+
+
+def refuse_ambiguous_categories(
+    chunk: Chunk, names: Sequence[str], rules: ValueRules, find_categories: FindCategories
+) -> None:
+    """Raise CellError for a category like 2.000 whose embedding row depends on an assumed mark.
+
+    names are the categorical features. The assumed reading is accepted if the other is no known
+    category, and if it either is the cell as written or suits the separator of the file.
+    """
+    notation = chunk.notation
+    if not (isinstance(notation, PlannedNotation) and notation.applies_mark_to_keys):
+        return
+    for name, shape in sorted(x for x in notation.decisions.assumed_shapes if x[0] in names):
+        column = chunk.get_column(name, rules)
+        if (has_shape := split_by_shape(column.cells).get(shape)) is None:
+            continue
+        mark, readings = notation.find_text_mark(name, shape), []
+        for choice in mark, "," if mark == "." else ".":
+            fixed = FixedNotation("text", NumberFormat(choice))
+            keys, codes = encode_texts(replace_fields(column, notation=fixed))
+            indices = np.full(len(keys), names.index(name), np.int32)
+            readings.append((keys.take(codes), find_categories(keys.fill_null(""), indices)[codes]))
+        (keys, assumed), (_, other) = readings
+        is_doubtful = other != OTHER_CATEGORY
+        if (mark == ".") == may_group_with_points(chunk.separator):
+            is_doubtful |= convert_to_mask(pc.not_equal(keys, pc.utf8_trim(column.cells, SPACES)))
+        refuse_ambiguous_marks(column, has_shape & (other != assumed) & is_doubtful)
+
+
+def _fix_text_marks(stored: StoredSchema) -> StoredSchema:
+    """If training had no category of the shape of 2,5, only the number 2.5 can be a known one."""
+    text_marks = {
+        name: dict.fromkeys(UNAMBIGUOUS_SHAPES, ",") | stored.text_marks.get(name, {})
+        for name, kind in stored.feature_kinds.items()
+        if kind == "text" and name not in stored.column_decimal_marks
+    }
+    return replace(stored, text_marks=stored.text_marks | text_marks)
+
+
+def _read_evidence(
+    plan: ReadPlan,
+    request: ReadRequest,
+    decider: NotationDecider,
+    first_source_index: int,
+    pool: OrderedPool,
+) -> Iterator[tuple[Chunk, NotationEvidence]]:
+    """Yield each chunk with its evidence, after decider has received that."""
+    evidence = NotationEvidence()  # of the latest result of list_chunks
+
+    def load_item(item: tuple[int, Callable[[], Chunk]]) -> tuple[int, Chunk, NotationEvidence]:
+        index, chunk = item[0], item[1]()
+        table = add_partition_columns(chunk.table, plan.sources[index])
+        whole = replace_fields(chunk, table=table, notation=plan.get_notation(index))
+        return index, chunk, gather_notation_evidence(plan, whole)
+
+    def list_chunks(items: Iterator[tuple[int, Chunk, NotationEvidence]]) -> Iterator[Chunk]:
+        nonlocal evidence
+        for index, chunk, evidence in items:
+            if chunk.separator:
+                plan.separators[index] = chunk.separator
+            decider.add_evidence(index, evidence)
+            yield chunk
+
+    loaders = (
+        (index, load)
+        for index in range(first_source_index, len(plan.sources))
+        for load in list_loaders(plan, Split(source_index=index), request, pool.worker_count > 1)
+    )
+    has_parquet = any(source.format == "parquet" for source in plan.sources)
+    count = math.ceil(pool.worker_count * (PARQUET_READ_AHEAD_SHARE if has_parquet else 1))
+    loaded, first_index = pool.map_items(load_item, loaders, count), 0
+    for index, items in itertools.groupby(loaded, operator.itemgetter(0)):
+        split = Split(source_index=index, first_index=first_index)
+        for chunk in locate_chunks(plan, split, list_chunks(items)):
+            first_index += chunk.row_count
+            yield chunk, evidence

@@ -1,0 +1,197 @@
+"""The plan as a serializable value, from which a task on any machine reads one split."""
+
+from collections.abc import Sequence
+
+import msgspec
+import pyarrow as pa
+from msgspec import Struct, field
+
+from exactring.datasets.manifest import ColumnKind, ValueRules
+from exactring.datasets.stored_schema import StoredSchema
+from exactring.ingest.options import Dialect, normalize_name
+from exactring.ingest.sources.csv.reader import ByteRange
+from exactring.ingest.sources.listing import Source, Warn
+from exactring.ingest.sources.request import ReadRequest
+from exactring.ingest.values.key_shapes import ZERO_FRACTION_SHAPE
+from exactring.ingest.values.notation import Notation, NumberFormat
+from exactring.ingest.values.numbers import match_pattern
+
+
+class Split(Struct, frozen=True, kw_only=True, omit_defaults=True):
+    """Consecutive rows of one source. By default, all of them."""
+
+    source_index: int
+    first_index: int = 0  # the global index of its first row
+    first_row: int = 0  # the same, counted from the start of the source
+    row_count: int | None = None
+    stop_group: int | None = None  # the Parquet row group after its last one
+    byte_range: ByteRange | None = None
+    summary_state: bytes = b""  # of the SummaryFinder that has received the rows before byte_range
+    revision: int = 0  # rises whenever the plan reads one of its cells differently
+
+
+class SourceNotation(Struct, frozen=True, kw_only=True, omit_defaults=True):
+    """The decisions for one source. Each dictionary is indexed by column name."""
+
+    number_format: NumberFormat = field(default_factory=NumberFormat)
+    number_formats: dict[str, NumberFormat] = field(default_factory=dict)  # exceptions to it
+    decimal_mark: str | None = None  # None if nothing decides it
+    text_marks: dict[str, dict[str, str]] = field(default_factory=dict)  # exceptions, by shape
+    # The categorical columns, each with a shape like 1.234, whose mark this input does not show.
+    assumed_shapes: frozenset[tuple[str, str]] = frozenset()
+    doubtful_marks: dict[str, str] = field(default_factory=dict)  # they may group thousands
+    date_orders: dict[str, str] = field(default_factory=dict)
+    text_names: frozenset[str] = frozenset()  # the number columns whose evidence needs their text
+
+
+class KindProfile(Struct, frozen=True):
+    """The result of KindProfiles.export_column."""
+
+    counts: dict[str, int]
+    units: dict[str, int]
+
+
+class ColumnSample(Struct, frozen=True, kw_only=True):
+    """What the first included rows show of a column, or else its first value."""
+
+    profile: KindProfile
+    is_complete: bool = False  # whether profile has the distinct values of all included rows
+    has_row_numbers: bool
+    date_share: float  # of the distinct values of a key or compared column
+    missing_spellings: tuple[str, ...]
+
+
+class ColumnRoles(Struct, frozen=True, kw_only=True):
+    """Normalized column names."""
+
+    categorical: frozenset[str] = frozenset()
+    numeric: frozenset[str] = frozenset()
+    inferred: frozenset[str] = frozenset()  # features, unless they are empty or a row index
+    keys: frozenset[str] = frozenset()
+    compared: frozenset[str] = frozenset()  # by exclusions
+    has_stored_features: bool = False
+
+
+class ReadPlan(Struct, frozen=True, kw_only=True):
+    sources: tuple[Source, ...]
+    dialect: Dialect
+    rules: ValueRules
+    stored: StoredSchema  # that of the training files, if the rows are for an existing model
+    label: str | None
+    weight: str | None
+    roles: ColumnRoles
+    # The fields of ReadRequest
+    required_columns: tuple[str, ...]
+    ignored_columns: frozenset[str] | None = None
+    keeps_blank_rows: bool = False
+    has_exclusions: bool = False
+
+    splits: tuple[Split, ...] = ()
+    separators: dict[int, str] = field(default_factory=dict)  # of the CSV files, by source index
+    spellings: dict[str, str] = field(default_factory=dict)  # of the first file, by column name
+    text_typed_names: frozenset[str] = frozenset()  # the columns that a source stores as text
+
+    samples: dict[str, ColumnSample] = field(default_factory=dict)
+    feature_kinds: dict[str, ColumnKind] = field(default_factory=dict)  # sorted by name
+    key_kinds: dict[str, ColumnKind] = field(default_factory=dict)  # also of compared columns
+    integer_names: tuple[str, ...] = ()  # the number features that one cell like 007 makes text
+
+    # By source index. Exclusions compare cells in the first, unless the second has an entry.
+    notations: dict[int, SourceNotation] = field(default_factory=dict)
+    selection_notations: dict[int, SourceNotation] = field(default_factory=dict)
+    currencies: dict[str, str] = field(default_factory=dict)  # the first of a column with several
+    schema: StoredSchema = field(default_factory=StoredSchema)  # for later input
+
+    # The count and the index sum of the rows that were excluded from samples
+    exclusion_totals: tuple[int, int] | None = None
+    evidence_hash: str | None = None  # of the evidence that confirmed this plan
+
+    def get_notation(self, source_index: int) -> "PlannedNotation":
+        decisions = self.notations.get(source_index, SourceNotation())
+        return PlannedNotation(self, decisions, self.selection_notations.get(source_index))
+
+    def get_split_reading(self, index: int) -> Split:
+        """Return a value that changes only if the split must be scanned again."""
+        return msgspec.structs.replace(self.splits[index], row_count=None)
+
+    def get_column_marks(self) -> dict[str, str]:
+        """Return the marks of --decimal-mark COLUMN=MARK."""
+        return {normalize_name(name): x for name, x in self.dialect.column_decimal_marks.items()}
+
+    def get_feature_kind(self, name: str) -> ColumnKind | None:
+        return "number" if name == self.weight else self.feature_kinds.get(name)
+
+    def build_request(self, warn: Warn = lambda _: None) -> ReadRequest:
+        return ReadRequest(
+            required_columns=self.required_columns,
+            ignored_columns=self.ignored_columns,
+            label=self.label,
+            dialect=self.dialect,
+            warn=warn,
+            converts_periods=self.stored.converts_periods,
+            keeps_blank_rows=self.keeps_blank_rows,
+            keeps_invalid_bytes=self.has_exclusions,
+            missing_values=self.rules.missing_values,
+        )
+
+
+class PlannedNotation(Notation):
+    """Answers the cell parsers from decisions, without reading any cell."""
+
+    def __init__(
+        self, plan: ReadPlan, decisions: SourceNotation, selection: SourceNotation | None = None
+    ) -> None:
+        self._plan, self.decisions, self._selection = plan, decisions, selection
+        stored, self._column_marks = plan.stored, plan.get_column_marks()
+        self.removes_text_guards = stored.removes_text_guards
+        self.applies_mark_to_keys = self.adds_leading_zeros = stored.applies_mark_to_keys
+        # An entry also keeps its column out of the stacks, whose columns share one format.
+        self.currencies = {name: set() for name in decisions.number_formats}
+        self.currencies |= {name: {symbol} for name, symbol in plan.currencies.items()}
+
+    def get_selection_notation(self) -> "PlannedNotation":
+        """Excluded rows may have another currency, so the result records its own."""
+        notation = PlannedNotation(self._plan, self._selection or self.decisions)
+        notation.currencies = {}
+        return notation
+
+    def get_kind(self, name: str) -> ColumnKind | None:
+        return self._plan.key_kinds.get(name) or self.get_feature_kind(name)
+
+    def get_feature_kind(self, name: str) -> ColumnKind | None:
+        return self._plan.get_feature_kind(name)
+
+    def find_number_format(self, name: str, shape: str | None = None) -> NumberFormat:
+        decisions = self.decisions
+        if name not in decisions.number_formats and self.get_feature_kind(name) != "number":
+            marks = decisions.text_marks.get(name, {}) | self._plan.stored.text_marks.get(name, {})
+            if shape in marks:
+                return NumberFormat(marks[shape])
+        return decisions.number_formats.get(name, decisions.number_format)
+
+    def find_text_mark(self, name: str, shape: str) -> str:
+        stored = self._plan.stored
+        return (
+            self._column_marks.get(name)
+            or stored.text_marks.get(name, {}).get(shape)
+            or self._plan.dialect.decimal_mark
+            or stored.column_decimal_marks.get(name)
+            or self.decisions.text_marks.get(name, {}).get(shape)
+            or self.decisions.decimal_mark
+            or ("," if shape == ZERO_FRACTION_SHAPE else ".")
+        )
+
+    def find_missing_value_mark(self, name: str) -> str:
+        stored = self._plan.stored
+        column_mark = stored.column_decimal_marks.get(name) or self._column_marks.get(name)
+        return column_mark or stored.missing_value_mark or self.decisions.decimal_mark or "."
+
+    def find_doubtful_mark(
+        self, names: Sequence[str], texts: pa.Array, sentinels: tuple[float, ...]
+    ) -> str | None:
+        marks = filter(None, map(self.decisions.doubtful_marks.get, names))
+        found = (mark for mark in marks if match_pattern(texts, rf"\d[{mark}]\d{{3}}").any())
+        return next(found, None) if self.compares_chunks else None
+
+    def find_date_order(self, name: str) -> str | None:
+        return self.decisions.date_orders.get(name)

@@ -1,0 +1,228 @@
+"""Revising a plan with the evidence of its scans, until that evidence confirms it.
+
+Only included rows give evidence, and which rows are included depends on the notation. So the final
+plan is a fixed point: the rows that it includes show the kinds and the notation that it has.
+"""
+
+import contextlib
+import dataclasses
+import functools
+import hashlib
+from collections import defaultdict
+from collections.abc import Collection, Iterator, Sequence
+from pathlib import Path
+
+import msgspec
+import numpy as np
+from msgspec.structs import replace
+
+from exactring.engines.engine import Engine, map_chunks
+from exactring.errors import InputError
+from exactring.ingest.plan.draft import guess_notations
+from exactring.ingest.plan.evidence import (
+    INDEX_SUM_MODULUS,
+    ReadEvidence,
+    gather_evidence,
+    merge_evidence,
+)
+from exactring.ingest.plan.kinds import assign_kinds, list_provisional_names
+from exactring.ingest.plan.notation_decisions import NotationDecider, is_read_alike
+from exactring.ingest.plan.notation_evidence import (
+    NotationEvidence,
+    gather_notation_evidence,
+    list_evidence_names,
+)
+from exactring.ingest.plan.read_plan import PlannedNotation, ReadPlan, SourceNotation, Split
+from exactring.ingest.plan.sampling import sample_columns, survey_columns
+from exactring.ingest.plan.split_reader import SelectRows, read_included_rows
+from exactring.ingest.plan.splitting import assign_first_indices
+from exactring.ingest.values.notation import NumberFormat
+from exactring.ingest.values.number_shapes import INTEGER, UNAMBIGUOUS_MARK
+
+_MAX_NOTATION_REVISION_COUNT = 16
+_ASSUMPTIONS = (".", "month-first"), (",", "day-first")
+
+
+def resolve_plan(
+    plan: ReadPlan,
+    evidence: Sequence[ReadEvidence | None],
+    failed_names: Collection[str],
+    select_rows: SelectRows | None,
+    engine: Engine,
+    work_directory: Path,
+) -> ReadPlan:
+    """Return the plan for the next scans, which equals plan once that is final.
+
+    evidence has an item for each split, or None if its scan stopped early. failed_names are the
+    columns whose values contradict their kind.
+    """
+    evidence_hash = hashlib.sha256(msgspec.msgpack.encode(evidence, order="sorted")).hexdigest()
+    code_names = (name for item in evidence if item for name in item.code_names)
+    doubtful_names = {*failed_names, *code_names} & list_provisional_names(plan)
+    if evidence_hash == plan.evidence_hash and not doubtful_names:
+        return plan
+    select_rows = select_rows if plan.has_exclusions else None
+    absent = [(plan, index, select_rows) for index, item in enumerate(evidence) if item is None]
+    surveys = iter(list(engine.map_tasks(_survey_split, absent)))
+    complete = [item or next(surveys) for item in evidence]
+    revised = replace(plan, splits=assign_first_indices(_recount_splits(plan, complete)))
+    revised = _revise_kinds(revised, complete, doubtful_names, select_rows, engine, work_directory)
+    if _are_kinds_alike(plan, revised):
+        revised = _revise_notations(revised, complete, select_rows, engine)
+        is_stale = [_is_stale(plan, revised, index, item) for index, item in enumerate(complete)]
+    else:  # the evidence of a column depends on its kind
+        revised, is_stale = guess_notations(revised, select_rows), [True] * len(complete)
+    pairs = zip(revised.splits, is_stale, strict=True)
+    revised = replace(revised, splits=tuple(replace(x, revision=x.revision + y) for x, y in pairs))
+    if max(x.revision for x in revised.splits) > _MAX_NOTATION_REVISION_COUNT + len(plan.samples):
+        raise InputError(
+            f"the exclusions on the columns {sorted(plan.roles.compared)} select other rows in "
+            "each notation that the remaining rows show; pass --decimal-mark or --date-format"
+        )
+    indices = range(len(complete))
+    is_confirmed = all(plan.get_split_reading(i) == revised.get_split_reading(i) for i in indices)
+    return replace(revised, evidence_hash=evidence_hash if is_confirmed else None)
+
+
+def _survey_split(plan: ReadPlan, index: int, select_rows: SelectRows | None) -> ReadEvidence:
+    """Return the evidence of a split without parsing its cells, up to an unreadable line."""
+    evidence = ReadEvidence(has_invalid_cells=True)
+    names = list_evidence_names(plan) & plan.text_typed_names
+    chunks = read_included_rows(plan, index, names, select_rows)
+    with contextlib.suppress(InputError):  # a scan reports it, after the invalid cells above it
+        for item in map_chunks(lambda chunk: gather_evidence(plan, chunk, None), chunks):
+            evidence = merge_evidence(evidence, item)
+    return evidence
+
+
+def _recount_splits(plan: ReadPlan, evidence: Sequence[ReadEvidence]) -> Iterator[Split]:
+    """A summary row restarts the running sums, which the draft assumed to cover whole ranges."""
+    states: dict[int, bytes] = {}  # by source index, from its first summary on
+    for split, item in zip(plan.splits, evidence, strict=True):
+        row_count = item.row_count if split.source_index in plan.separators else split.row_count
+        state = states.get(split.source_index, split.summary_state)
+        yield replace(split, row_count=row_count, summary_state=state)
+        if item.has_summaries or split.source_index in states:
+            states[split.source_index] = item.summary_state or state
+
+
+def _revise_kinds(
+    plan: ReadPlan,
+    evidence: Sequence[ReadEvidence],
+    doubtful_names: set[str],
+    select_rows: SelectRows | None,
+    engine: Engine,
+    work_directory: Path,
+) -> ReadPlan:
+    index_sum = sum(item.excluded_index_sum for item in evidence) % INDEX_SUM_MODULUS
+    totals = sum(item.excluded_count for item in evidence), index_sum
+    if select_rows is not None and totals != plan.exclusion_totals:
+        doubtful_names |= {name for name, item in plan.samples.items() if item.is_complete}
+        plan = replace(plan, samples=sample_columns(plan, select_rows), exclusion_totals=totals)
+    samples = plan.samples
+    if doubtful_names:
+        has_failed = any(item.has_invalid_cells for item in evidence)
+        with contextlib.suppress(*[InputError] * has_failed):  # as in _survey_split
+            arguments = plan, doubtful_names, select_rows, work_directory
+            (surveyed,) = engine.map_tasks(survey_columns, [arguments])
+            samples = samples | surveyed
+    return assign_kinds(plan, samples)
+
+
+def _are_kinds_alike(old: ReadPlan, new: ReadPlan) -> bool:
+    are_codes_checked = {*new.integer_names} <= {*old.integer_names}
+    return are_codes_checked and (old.feature_kinds, old.key_kinds) == (
+        new.feature_kinds,
+        new.key_kinds,
+    )
+
+
+def _revise_notations(
+    plan: ReadPlan, evidence: Sequence[ReadEvidence], select_rows: SelectRows | None, engine: Engine
+) -> ReadPlan:
+    decider, by_source = NotationDecider(plan), defaultdict[int, ReadEvidence](ReadEvidence)
+    for split, item in zip(plan.splits, evidence, strict=True):
+        by_source[split.source_index] = merge_evidence(by_source[split.source_index], item)
+        decider.add_evidence(split.source_index, item.notation)
+    total = functools.reduce(merge_evidence, by_source.values())
+    notations = {
+        index: replace(
+            decider.decide_notation(index),
+            text_names=old.text_names | _list_hidden_names(by_source[index], total.notation),
+        )
+        for index, old in plan.notations.items()
+    }
+    schema = decider.build_schema(notations)
+    # Where the included rows of a source show no notation, the exclusions may have removed it.
+    open_indices = {
+        index
+        for index, item in by_source.items()
+        if decider.list_open_names(index, item.excluded_notation)
+    }
+    splits = [
+        (i, x.source_index) for i, x in enumerate(plan.splits) if x.source_index in open_indices
+    ]
+    results = engine.map_tasks(_survey_selection, [(plan, i, select_rows) for i, _ in splits])
+    for (_, source_index), selecting in zip(splits, results, strict=True):
+        decider.add_evidence(source_index, selecting)
+    return replace(
+        plan,
+        notations=notations,
+        selection_notations={
+            index: decider.decide_notation(index) for index in notations if splits
+        },
+        currencies={name: items[0] for name, items in total.currencies.items() if len(items) > 1}
+        | plan.currencies,
+        schema=schema,
+    )
+
+
+def _list_hidden_names(source: ReadEvidence, total: NotationEvidence) -> frozenset[str]:
+    """Return the columns whose converted numbers may have had evidence that their text lacks."""
+    shapes, marks = source.notation.number_shapes, source.notation.decimal_marks
+    fractions = {x for x in marks if marks[x] == "." and shapes.get(x) == UNAMBIGUOUS_MARK}
+    settled = INTEGER | UNAMBIGUOUS_MARK
+    ambiguous = {name for name, flags in total.number_shapes.items() if not flags & settled}
+    return (source.converted_fractions - fractions) | (source.converted_integers & ambiguous)
+
+
+def _survey_selection(plan: ReadPlan, index: int, select_rows: SelectRows) -> NotationEvidence:
+    """Return the evidence of the compared cells whose rows are excluded in only one notation."""
+    evidence, names = NotationEvidence(), sorted(plan.roles.compared)
+    assumed = [
+        SourceNotation(
+            number_format=NumberFormat(mark),
+            decimal_mark=mark,
+            date_orders=dict.fromkeys(names, order),
+        )
+        for mark, order in _ASSUMPTIONS
+    ]
+    for chunk in read_included_rows(plan, index, names, None):
+        first, second = (
+            select_rows(dataclasses.replace(chunk, notation=PlannedNotation(plan, item)))
+            for item in assumed
+        )
+        cells = dataclasses.replace(chunk, table=chunk.table.select(names))
+        cells = cells.take_rows(np.flatnonzero(first != second))
+        evidence = evidence.add_later(gather_notation_evidence(plan, cells))
+    return evidence
+
+
+def _is_stale(old: ReadPlan, new: ReadPlan, index: int, evidence: ReadEvidence) -> bool:
+    """Return whether the scan that gave evidence would have another result with the new plan."""
+    before, after = (plan.get_notation(old.splits[index].source_index) for plan in (old, new))
+    selections = before.get_selection_notation(), after.get_selection_notation()
+    if (
+        old.currencies != new.currencies
+        or before.decisions.text_names != after.decisions.text_names
+    ):
+        return True
+    if evidence.has_invalid_cells:
+        return (
+            before.decisions != after.decisions
+            or selections[0].decisions != selections[1].decisions
+        )
+    return not (
+        is_read_alike(before, after, evidence.notation)
+        and is_read_alike(*selections, evidence.notation.add_later(evidence.excluded_notation))
+    )

@@ -1,0 +1,134 @@
+"""The distinct values from which the kind of a column follows: its first ones, or all."""
+
+import contextlib
+import itertools
+import math
+from collections.abc import Collection, Iterator
+from pathlib import Path
+
+import numpy as np
+from msgspec.structs import replace
+
+from exactring.engines.engine import map_chunks
+from exactring.errors import InputError
+from exactring.ingest.features import FeatureParser
+from exactring.ingest.fit.inference import KindProfiles
+from exactring.ingest.fit.vocabularies.key_counts import KeyCounter
+from exactring.ingest.plan.read_plan import ColumnSample, KindProfile, ReadPlan
+from exactring.ingest.plan.split_reader import SelectRows, read_included_rows
+from exactring.ingest.sources.arrow_types import has_text_type
+from exactring.ingest.sources.chunk import CellError, Chunk, Column, convert_to_numpy
+from exactring.ingest.values.dates import (
+    STRPTIME_EARLIEST_YEAR,
+    DateRules,
+    list_date_formats,
+    parse_date,
+)
+from exactring.ingest.values.notation import DATE_ORDER_PATTERNS
+from exactring.ingest.values.text import build_text_array, encode_texts, get_text_rules, parse_texts
+
+INFERENCE_ROW_COUNT = 1024
+_MIN_ROW_NUMBER_COUNT = 16
+
+
+class _FirstValues:
+    def __init__(self) -> None:
+        self.texts: set[str] = set()  # if the first rows have none: the column's first value
+        self.missing_spellings: set[str] = set()
+
+    def add_head(self, column: Column) -> None:
+        texts = parse_texts(column)
+        self.texts.update(texts.drop_null().to_pylist())
+        if has_text_type(column.cells):
+            spellings = column.cells.filter(texts.is_null()).to_pylist()
+            self.missing_spellings.update((text or "").strip() for text in spellings)
+
+    def add_first_value(self, column: Column) -> None:
+        texts, codes = encode_texts(column)
+        first_code = codes[convert_to_numpy(texts.is_valid())[codes]][:1]
+        self.texts.update(texts.take(first_code).to_pylist())
+
+
+def iterate_included_rows(
+    plan: ReadPlan, names: Collection[str], select_rows: SelectRows | None
+) -> Iterator[Chunk]:
+    """Yield the chunks of all splits. A split has the columns that names has at its start."""
+    for index in range(len(plan.splits)):
+        yield from read_included_rows(plan, index, names, select_rows)
+
+
+def sample_columns(plan: ReadPlan, select_rows: SelectRows | None) -> dict[str, ColumnSample]:
+    """Sample the first included rows. Without select_rows, excluded rows are among them."""
+    roles, rules = plan.roles, get_text_rules(plan.rules)
+    names = sorted(roles.inferred | roles.numeric | roles.keys | roles.compared)
+    values, unfinished_names = {name: _FirstValues() for name in names}, set(names)
+    may_be_invalid, row_count, has_rows = plan.has_exclusions and select_rows is None, 0, False
+    for chunk in iterate_included_rows(plan, unfinished_names, select_rows):
+        head = chunk.take_rows(np.arange(min(chunk.row_count, INFERENCE_ROW_COUNT - row_count)))
+        row_count, has_rows = row_count + head.row_count, True
+        for name in sorted(unfinished_names):
+            with contextlib.suppress(*[CellError] * may_be_invalid):
+                if head.row_count > 0:
+                    values[name].add_head(head.get_column(name, rules))
+                if not values[name].texts and chunk.row_count > head.row_count:
+                    values[name].add_first_value(chunk.get_column(name, rules))
+        if row_count == INFERENCE_ROW_COUNT:
+            unfinished_names -= {name for name in names if values[name].texts}
+            if not unfinished_names:
+                break
+    if row_count == 0:
+        raise InputError(
+            "the exclusions cover every record" if has_rows else "the input has no rows"
+        )
+    profiles = KindProfiles(names, rules)
+    sizes = np.array([len(item.texts) for item in values.values()], np.int64)
+    profiles.add_texts(
+        build_text_array(text for item in values.values() for text in sorted(item.texts)),
+        np.repeat(np.arange(len(sizes), dtype=np.int32), sizes),
+    )
+    return {
+        name: ColumnSample(
+            profile=export_profile(profiles, name),
+            has_row_numbers=len(item.texts) == row_count >= _MIN_ROW_NUMBER_COUNT
+            and all(text.isascii() and text.isdecimal() for text in item.texts),
+            date_share=_measure_date_share(plan, name, item.texts),
+            missing_spellings=tuple(sorted(item.missing_spellings)),
+        )
+        for name, item in values.items()
+    }
+
+
+def survey_columns(
+    plan: ReadPlan, names: Collection[str], select_rows: SelectRows | None, directory: Path
+) -> dict[str, ColumnSample]:
+    """Return the samples of names with the distinct values of all included rows."""
+    profiles = KindProfiles(sorted(names), rules := get_text_rules(plan.rules))
+    parser = FeatureParser({}, profiles.names, rules)
+    directory.mkdir(parents=True, exist_ok=True)
+    with contextlib.closing(KeyCounter(directory / "survey")) as counter:
+        chunks = iterate_included_rows(plan, names, select_rows)
+        for features in map_chunks(parser.parse_chunk, chunks):
+            counter.add_features(features)
+        for totals in itertools.chain.from_iterable(counter.list_partitions()):
+            profiles.add_texts(totals["key"], convert_to_numpy(totals["column"]))
+    return {
+        name: replace(plan.samples[name], profile=export_profile(profiles, name), is_complete=True)
+        for name in names
+    }
+
+
+def export_profile(profiles: KindProfiles, name: str) -> KindProfile:
+    counts, units = profiles.export_column(name)
+    return KindProfile({key: count for key, count in counts.items() if count}, units)
+
+
+def _measure_date_share(plan: ReadPlan, name: str, texts: Collection[str]) -> float:
+    if not texts or name not in plan.roles.keys | plan.roles.compared:
+        return 0
+    formats = list_date_formats(plan.rules, name)
+    orders = [
+        DateRules(formats, STRPTIME_EARLIEST_YEAR, order, reads_weeks=True)
+        for order in DATE_ORDER_PATTERNS
+    ]
+    count = sum(not all(math.isnan(parse_date(text, item)) for item in orders) for text in texts)
+    return count / len(texts)

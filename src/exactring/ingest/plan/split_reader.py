@@ -1,0 +1,112 @@
+"""Reading one split of a plan, without any state of the others."""
+
+import functools
+import operator
+from collections.abc import Callable, Collection, Iterable, Iterator
+from dataclasses import replace
+
+import numpy as np
+import pyarrow as pa
+
+from exactring.engines.engine import count_task_threads, map_chunks
+from exactring.ingest.plan.read_plan import ReadPlan, Split
+from exactring.ingest.sources.chunk import Chunk, Mask, ReadCursor
+from exactring.ingest.sources.csv.summary_rows import SummaryFinder
+from exactring.ingest.sources.listing import Warn
+from exactring.ingest.sources.request import ReadRequest
+from exactring.ingest.sources.source_reader import add_partition_columns, split_source
+
+SelectRows = Callable[[Chunk], Mask]  # returns the included rows, and refuses no cell
+
+_RELEASE_INTERVAL_BLOCKS = 4
+# A Parquet chunk is several times as large as a CSV block, and its consumer holds more.
+PARQUET_READ_AHEAD_SHARE = 0.25
+
+
+def read_split(
+    plan: ReadPlan,
+    index: int,
+    warn: Warn = lambda _: None,
+    *,
+    converts_numbers: bool = False,
+    reads_all: bool = False,
+) -> Iterator[Chunk]:
+    """Yield the non-empty chunks of a split in order, with their global indices and notation.
+
+    With converts_numbers, a CSV file may give its number features as floats instead of text.
+    reads_all adds the ignored columns.
+    """
+    split, request = plan.splits[index], plan.build_request(warn)
+    if reads_all:
+        request = replace(request, ignored_columns=frozenset(), keeps_invalid_bytes=True)
+    if converts_numbers:
+        notation = plan.get_notation(split.source_index)
+        names = frozenset(name for name, kind in plan.feature_kinds.items() if kind == "number")
+
+        def has_decimal_point(name: str, _separator: str) -> bool:
+            decimal_mark, ambiguous_marks = notation.find_number_format(name)
+            return decimal_mark == "." and "." not in ambiguous_marks
+
+        names -= plan.roles.keys | plan.roles.compared | notation.decisions.text_names
+        request = replace(request, number_columns=names, has_decimal_point=has_decimal_point)
+    return read_chunks(plan, split, request)
+
+
+def read_included_rows(
+    plan: ReadPlan, index: int, names: Collection[str], select_rows: SelectRows | None
+) -> Iterator[Chunk]:
+    """Yield each chunk of a split without its excluded rows, and with at least these columns."""
+    split, request = plan.splits[index], plan.build_request()
+    # In a CSV file, the other columns decide which lines are records.
+    if plan.sources[split.source_index].format != "csv":
+        required = {*names, *plan.roles.keys, *plan.roles.compared, *filter(None, [plan.label])}
+        request = replace(request, required_columns=sorted(required), ignored_columns=None)
+    for chunk in read_chunks(plan, split, request):
+        yield chunk.take_rows(np.flatnonzero(select_rows(chunk))) if select_rows else chunk
+
+
+def read_chunks(plan: ReadPlan, split: Split, request: ReadRequest) -> Iterator[Chunk]:
+    is_parquet = plan.sources[split.source_index].format == "parquet"
+    loaders = list_loaders(plan, split, request, count_task_threads() > 1)
+    loaded = map_chunks(operator.call, loaders, PARQUET_READ_AHEAD_SHARE if is_parquet else 1)
+    return locate_chunks(plan, split, loaded)
+
+
+def list_loaders(
+    plan: ReadPlan, split: Split, request: ReadRequest, use_threads: bool
+) -> Iterator[Callable[[], Chunk]]:
+    """Yield a thread-safe function for each chunk of split, which returns it."""
+    source = plan.sources[split.source_index]
+    bounds = split.first_row, split.stop_group, split.byte_range
+    for count, load_chunk in enumerate(split_source(source, request, use_threads, *bounds), 1):
+        is_due = (split.source_index + count) % _RELEASE_INTERVAL_BLOCKS == 0
+        yield functools.partial(_release_and_load, load_chunk) if is_due else load_chunk
+
+
+def locate_chunks(plan: ReadPlan, split: Split, loaded: Iterable[Chunk]) -> Iterator[Chunk]:
+    """Complete the results of list_loaders with all that depends on their position."""
+    source, notation = plan.sources[split.source_index], plan.get_notation(split.source_index)
+    finder, row_count = SummaryFinder(split.summary_state), 0
+    for block_count, chunk in enumerate(loaded, 1):
+        if chunk.row_count == 0:
+            continue
+        summaries = finder.find_summaries(chunk.table, chunk.csv_rows) if chunk.csv_rows else {}
+        if chunk.separator is None and chunk.row_count - 1 not in summaries:
+            summaries = {}  # a Parquet file was searched only because of its last row
+        first_index = split.first_index + row_count
+        row_count += chunk.row_count
+        counts = block_count, split.first_row + row_count, split.first_index + row_count
+        yield replace(
+            chunk,
+            table=add_partition_columns(chunk.table, source),
+            notation=notation,
+            first_index=first_index,
+            summaries=summaries,
+            cursor=ReadCursor(split.source_index, *counts, finder.encode_state()),
+        )
+    source.check_version()
+
+
+def _release_and_load(load_chunk: Callable[[], Chunk]) -> Chunk:
+    pa.default_memory_pool().release_unused()  # it keeps freed pages for each thread
+    return load_chunk()
