@@ -16,6 +16,7 @@ from numpy.typing import NDArray
 
 from exactring.datasets.bundle_files import BundleFiles
 from exactring.datasets.regular_files import read_regular_file
+from exactring.datasets.stored_keys import StoredKeyColumn
 from exactring.datasets.stored_lineage import LINEAGE_NAME, DatasetLineage, read_dataset_lineage
 from exactring.errors import InputError
 from exactring.job.spec import Spec
@@ -33,6 +34,8 @@ MAX_RELEASED_DIGEST_COUNT = (
 # "folded" has the folded form of each text that differs from it, "shared" an entry for each further
 # text with such a form (half of each of the two digests), and "distinct" the included keys.
 # "released" has the texts of reader versions 1 to 3 that no later exclusion has repeated.
+# Format 4 has only "missing", "range" and "distinct", and for the values of a job "rows" of a digest
+# table and their "sample".
 ExclusionKind = Literal[
     "text",
     "number",
@@ -44,8 +47,10 @@ ExclusionKind = Literal[
     "shared",
     "distinct",
     "released",
+    "rows",
+    "sample",
 ]
-VARIANT_KINDS = "folded", "shared", "distinct", "released"
+VARIANT_KINDS = "folded", "shared", "distinct", "released", "sample"
 
 _NUMBER = re.compile(r"[-+]?\d+(\.\d+)?([eE][-+]?\d{1,3})?", re.ASCII)
 
@@ -56,6 +61,7 @@ class StoredExclusion(Spec, frozen=True, kw_only=True, omit_defaults=True):
     minimum: str | None = None  # of a range, as is maximum
     maximum: str | None = None
     digests: bytes = b""  # sorted and distinct
+    record_count: int = 0  # that the values of a "sample" selected
 
     def __post_init__(self) -> None:
         if len(self.digests) % DIGEST_TYPE.itemsize:
@@ -80,6 +86,15 @@ class StoredExclusions(Spec, frozen=True, kw_only=True):
     lift_count: int | msgspec.UnsetType = msgspec.UNSET
     # In a bundle: the part of items that the job has and its dataset does not.
     job_items: tuple[StoredExclusion, ...] | msgspec.UnsetType = msgspec.UNSET
+    columns: tuple[StoredKeyColumn, ...] | msgspec.UnsetType = msgspec.UNSET  # from format 4 on
+
+    def get_column(self, name: str) -> StoredKeyColumn:
+        return next((x for x in self.columns or () if x.name == name), StoredKeyColumn(name=name))
+
+    def list_columns(self) -> set[str]:
+        """Return the names of the columns that have an exclusion."""
+        names = {item.column for item in self.items if item.kind not in VARIANT_KINDS}
+        return names | {column.name for column in self.columns or () if column.table_hash}
 
 
 class BundleLineage(msgspec.Struct):

@@ -151,15 +151,23 @@ def list_cell_forms(
     1,10 is no variant of 1,1.
     """
     folded, rows = list_folded_forms(keys, has_second_forms)
-    if has_second_forms:
-        patterns = [*_FRACTION_FORMS] if may_have_marks(keys) else []
-        if _HYPHEN in get_text_buffers(keys)[1]:
-            patterns.append((_ISO_MONTH, r"\1\2"))
-        for pattern, replacement in patterns:
-            indices = np.flatnonzero(pc.match_substring_regex(keys[:key_count], pattern))
-            forms = pc.replace_substring_regex(keys.take(indices), pattern, replacement)
-            folded, rows = pa.concat_arrays([folded, forms]), np.append(rows, indices)
-    return folded, rows
+    if not has_second_forms:
+        return folded, rows
+    forms, indices = list_fraction_forms(keys[:key_count])
+    return pa.concat_arrays([folded, forms]), np.append(rows, indices)
+
+
+def list_fraction_forms(keys: pa.Array) -> tuple[pa.Array, Int64Array]:
+    """Return the fractions with the other decimal mark, 202003 for 2020-03, and their indices."""
+    forms, rows = keys[:0], np.empty(0, np.int64)
+    patterns = [*_FRACTION_FORMS] if may_have_marks(keys) else []
+    if _HYPHEN in get_text_buffers(keys)[1]:
+        patterns.append((_ISO_MONTH, r"\1\2"))
+    for pattern, replacement in patterns:
+        indices = np.flatnonzero(pc.match_substring_regex(keys, pattern))
+        added = pc.replace_substring_regex(keys.take(indices), pattern, replacement)
+        forms, rows = pa.concat_arrays([forms, added]), np.append(rows, indices)
+    return forms, rows
 
 
 def list_flag_forms(folded: pa.Array) -> tuple[pa.Array, Int64Array]:

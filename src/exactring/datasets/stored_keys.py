@@ -1,0 +1,92 @@
+"""What format 4 stores about a key column, so that later weeks can account for its exclusions."""
+
+from typing import Annotated
+
+import msgspec
+
+from exactring.datasets.manifest import ColumnKind, KeyType
+from exactring.errors import InputError
+from exactring.job.spec import Index, Spec
+
+MAX_EXCLUDED_VALUE_COUNT = 200_000_000
+ROW_BYTES = 16  # of a row of a digest table, and of an entry of a sample
+
+
+class KeyShape(Spec, frozen=True, order=True, array_like=True):
+    """pattern has A for each run of letters and 9 for each run of digits. It is "*" for many runs.
+
+    size counts the digits, or the bytes if pattern has no 9.
+    """
+
+    pattern: str
+    size: Index
+    max_leading_digits: Index  # the largest first two digits
+
+
+class KeyProfile(Spec, frozen=True, kw_only=True):
+    """The included keys of all weeks so far."""
+
+    shapes: tuple[KeyShape, ...] = ()
+    affixes: tuple[Index, ...] = ()  # hashes of the keys without their digits
+    sample: bytes = b""
+    current_sample: bytes = b""  # of the keys since the last input that repeated most of them
+    round_share: float = 0.0  # of the last input's rows, whose key looks rounded
+
+    def __post_init__(self) -> None:
+        if len(self.sample) % ROW_BYTES or len(self.current_sample) % ROW_BYTES:
+            raise ValueError(f"a sample must be a multiple of {ROW_BYTES} bytes")
+
+
+class StoredKeyColumn(Spec, frozen=True, kw_only=True, omit_defaults=True):
+    """A --key column, or one that an exclusion compares."""
+
+    name: str
+    kind: ColumnKind | None = None  # how its cells are read; None until it has a value
+    type: KeyType | None = None
+    has_offsets: bool = False  # whether a key's day is another one in UTC than in its time zone
+    table_hash: Annotated[str, msgspec.Meta(pattern=r"\A[0-9a-f]{64}\Z")] | None = None
+    has_unfolded_digests: bool = False  # as a table that was converted from format 3 or lower
+    value_sample: bytes = b""  # of the excluded values
+    selected_counts: dict[str, Index] = {}  # noqa: RUF012 - records of this dataset, by exclusion
+    profile: KeyProfile | None = None
+
+    def __post_init__(self) -> None:
+        if len(self.value_sample) % ROW_BYTES:
+            raise ValueError(f"value_sample must be a multiple of {ROW_BYTES} bytes")
+
+
+class ExclusionCount(Spec, frozen=True, kw_only=True):
+    """The records that one exclusion selected. All the values of a column are one exclusion."""
+
+    column: str
+    exclusion: str  # "values", "missing", or MIN..MAX
+    is_carried: bool
+    record_counts: tuple[Index, ...]  # by input file
+
+
+class _Exclusions(msgspec.Struct):
+    columns: tuple[StoredKeyColumn, ...] = ()
+
+
+class _Lineage(msgspec.Struct):
+    exclusions: _Exclusions | None = None
+
+
+def check_value_count(value_count: int) -> None:
+    if value_count > MAX_EXCLUDED_VALUE_COUNT:
+        raise InputError(
+            f"the exclusions have at least {value_count} values, with those of earlier datasets; "
+            f"the limit is {MAX_EXCLUDED_VALUE_COUNT}. Delete those rows from the input, and pass "
+            "--lift-exclusion COLUMN"
+        )
+
+
+def get_table_name(table_hash: str) -> str:
+    return f"exclusions-{table_hash}.bin"
+
+
+def list_exclusion_files(lineage: bytes) -> dict[str, str]:
+    """Return the SHA-256 of each digest table that a bundle's lineage names, by file name."""
+    exclusions = msgspec.json.decode(lineage or b"{}", type=_Lineage).exclusions
+    hashes = (column.table_hash for column in (exclusions.columns if exclusions else ()))
+    return {get_table_name(item): item for item in hashes if item}

@@ -1,0 +1,299 @@
+"""What each exclusion selected in each file, and what the next dataset inherits."""
+
+from collections.abc import Callable, Sequence
+from pathlib import Path
+from typing import NamedTuple
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+from msgspec import UNSET
+from msgspec.structs import replace
+
+from exactring.datasets.manifest import KeyType
+from exactring.datasets.stored_exclusions import (
+    EXCLUSIONS_NAME,
+    StoredExclusion,
+    StoredExclusions,
+    encode_exclusions,
+    list_dataset_items,
+    merge_exclusions,
+)
+from exactring.datasets.stored_keys import ExclusionCount, KeyProfile, StoredKeyColumn
+from exactring.errors import InputError
+from exactring.ingest.keys.changes import Change, KeyComparison, extend_profile
+from exactring.ingest.keys.digest_tables import (
+    FIRST_BIT,
+    count_values,
+    digest_texts,
+    find_rows,
+    merge_rows,
+    open_table,
+    split_blocks,
+    write_table,
+)
+from exactring.ingest.keys.evidence import ColumnEvidence, KeyEvidence, merge_columns
+from exactring.ingest.keys.given import MAX_EXAMPLE_COUNT, describe_variants, format_examples
+from exactring.ingest.keys.matching import MISSING, VALUES, ColumnPlan
+from exactring.ingest.keys.plan import (
+    CarriedExclusions,
+    ColumnSummary,
+    KeyPlan,
+    list_lifted_columns,
+    read_given_exclusions,
+)
+from exactring.ingest.keys.ranges import describe_range
+from exactring.ingest.keys.shapes import thin_sample
+from exactring.ingest.keys.digest_tables import decode_rows
+from exactring.ingest.options import PrepareOptions, normalize_name
+from exactring.ingest.plan.read_plan import ReadPlan
+from exactring.system.files import write_durably
+
+_MAX_SNAPSHOT_LOSS = 0.1  # the share of the earlier keys that a full snapshot may lack
+
+
+class Account(NamedTuple):
+    key_plan: KeyPlan
+    key_types: dict[str, KeyType]  # of KeyPlan.key_names
+    counts: tuple[ExclusionCount, ...]
+    exclusions: StoredExclusions  # without the hashes of the digest tables
+    # The columns of a full snapshot in which a new exclusion selects nothing.
+    deleted_names: tuple[str, ...]
+    erased_key_counts: dict[str, int]  # by categorical column, because of deleted_names
+    warn: Callable[[str], None]
+
+
+def check_options(key_plan: KeyPlan) -> None:
+    """Raise InputError if an exclusion cannot be read. The read plan must be final."""
+    for problem in filter(None, (item.problem for item in key_plan.summaries)):
+        raise InputError(problem)
+
+
+def account_exclusions(
+    key_plan: KeyPlan,
+    plan: ReadPlan,
+    options: PrepareOptions,
+    carried: CarriedExclusions | None,
+    evidence: Sequence[KeyEvidence],
+    warn: Callable[[str], None],
+) -> Account:
+    """evidence has that of each split, with the final plans. Raises InputError for changed keys."""
+    check_options(key_plan)
+    pairs = zip(key_plan.columns, key_plan.summaries, strict=True)
+    accounts = [_ColumnAccount(*pair, plan, options, evidence, warn) for pair in pairs]
+    columns = {item.column.name: item.check_keys() for item in accounts}
+    lift_count = (carried and carried.exclusions.lift_count) or 0
+    exclusions = StoredExclusions(
+        items=merge_exclusions(item for column in key_plan.columns for item in _list_items(column)),
+        lifted_columns=tuple(sorted(list_lifted_columns(options))),
+        lifted_items=tuple(x for item in key_plan.summaries for x in item.lifted_items) or UNSET,
+        lift_count=lift_count + bool(options.lifted_exclusions) or UNSET,
+        columns=tuple(columns.values()) or UNSET,
+    )
+    return Account(
+        key_plan,
+        {name: columns[name].type or "text" for name in key_plan.key_names},
+        tuple(count for item in accounts for count in item.list_counts()),
+        exclusions,
+        tuple(item.column.name for item in accounts if item.has_deleted_records),
+        {},
+        warn,
+    )
+
+
+def write_exclusions(account: Account, directory: Path) -> None:
+    if account.exclusions == StoredExclusions():
+        return
+    columns = []
+    for column, stored in zip(account.key_plan.columns, account.exclusions.columns or (), strict=True):
+        blocks = merge_rows(column.carried.load_rows(), column.given.load_rows())
+        columns.append(replace(stored, table_hash=write_table(directory, blocks)))
+    exclusions = replace(account.exclusions, columns=tuple(columns) or UNSET)
+    write_durably(directory / EXCLUSIONS_NAME, encode_exclusions(exclusions))
+
+
+def copy_dataset_exclusions(carried: CarriedExclusions, directory: Path) -> None:
+    """Write the exclusions of a bundle, without those of its job, to its rebuilt dataset."""
+    items = list_dataset_items(carried.exclusions)
+    if (exclusions := replace(carried.exclusions, items=items, job_items=UNSET)) != StoredExclusions():
+        for column in exclusions.columns or ():
+            table = open_table(carried.directory, column.table_hash, directory)
+            write_table(directory, split_blocks(table.load_rows()))
+        write_durably(directory / EXCLUSIONS_NAME, encode_exclusions(exclusions))
+
+
+def _list_items(column: ColumnPlan) -> list[StoredExclusion]:
+    items = [StoredExclusion(column=column.name, kind="missing")] * column.excludes_missing
+    if digests := column.distinct.content + column.new_distinct.content:
+        items.append(StoredExclusion(column=column.name, kind="distinct", digests=digests))
+    return [*items, *column.ranges]
+
+
+class _ColumnAccount:
+    def __init__(
+        self,
+        column: ColumnPlan,
+        summary: ColumnSummary,
+        plan: ReadPlan,
+        options: PrepareOptions,
+        evidence: Sequence[KeyEvidence],
+        warn: Callable[[str], None],
+    ) -> None:
+        self.column, self._summary, self._plan, self._options = column, summary, plan, options
+        parts: list[list[ColumnEvidence]] = [[] for _ in plan.sources]
+        for split, item in zip(plan.splits, evidence, strict=True):
+            parts[split.source_index].append(item.get_column(column.name))
+        self._files, self._warn = list(map(merge_columns, parts)), warn
+        self._total = merge_columns(self._files)
+        self._is_allowed = column.name in map(normalize_name, options.allow_unmatched)
+        self.has_deleted_records = False
+
+    def list_counts(self) -> list[ExclusionCount]:
+        column = self.column
+        names = {VALUES: bool(column.carried)} if column.carried or column.given else {}
+        names |= {describe_range(item): item in column.carried_ranges for item in column.ranges}
+        names |= {MISSING: self._summary.carries_missing} if column.excludes_missing else {}
+        return [
+            ExclusionCount(
+                column=column.name,
+                exclusion=name,
+                is_carried=is_carried,
+                record_counts=tuple(item.selected_counts.get(name, 0) for item in self._files),
+            )
+            for name, is_carried in names.items()
+        ]
+
+    def check_keys(self) -> StoredKeyColumn:
+        """Refuse changed keys, and return what the dataset stores about the column."""
+        column, total, stored = self.column, self._total, self.column.stored
+        has_carried = bool(column.carried or column.carried_ranges)
+        has_new_misses, has_losses = self._report_given(), self._has_losses()
+        is_unaccounted = has_losses or has_new_misses
+        # Without a profile, the files in which carried values match show what the keys were like.
+        matched = merge_columns([item for item in self._files if item.carried_rows] or self._files)
+        profile = stored.profile or extend_profile(KeyProfile(), matched, True)
+        comparison = KeyComparison(column, profile, self._files, total, is_unaccounted)
+        change = self._find_inexact_keys(is_unaccounted)
+        if has_carried or (has_new_misses and stored.profile):
+            change = change or comparison.find_change()
+        if has_losses and stored.has_unfolded_digests and not stored.profile:
+            examples = [item.example for item in total.shapes.values()]
+            description = "that lack an excluded one, whose dataset stored no sample of its keys"
+            change = change or Change(description, examples, may_be_new_series=True)
+        if change:
+            self._report_change(change)
+        elif has_carried and stored.profile and column.kind != "date":
+            self._report_new_files(comparison)
+        if stored.profile and comparison.lost_share <= _MAX_SNAPSHOT_LOSS:
+            self.has_deleted_records = has_new_misses or self._has_job_misses()
+        counts, new_profile = total.selected_counts, stored.profile
+        if change and not change.may_be_new_series:  # the next dataset is checked as this one was
+            counts = counts | stored.selected_counts
+        elif total.counts.get("present"):
+            is_replaced = not has_carried and comparison.has_new_shapes()
+            earlier = KeyProfile() if is_replaced else stored.profile or KeyProfile()
+            new_profile = extend_profile(earlier, total, comparison.lost_share <= 0.5)
+        return replace(
+            stored,
+            kind=column.kind if total.counts.get("present") or column.compares_keys else stored.kind,
+            type=stored.type or self._infer_type(),
+            has_offsets=bool(total.counts.get("offset")),
+            value_sample=thin_sample(decode_rows(stored.value_sample + column.given_sample)).tobytes(),
+            selected_counts=dict(sorted(counts.items())),
+            profile=new_profile,
+        )
+
+    def _infer_type(self) -> KeyType | None:
+        column, counts = self.column, self._total.counts
+        if not counts.get("present"):
+            return None
+        if column.kind == "date":
+            return "instant" if counts["time"] else "day"
+        return "text" if counts["text"] or column.distinct or column.new_distinct else "integer"
+
+    def _has_losses(self) -> bool:
+        """Return whether a carried exclusion selects fewer records than before, or a value none."""
+        column, table = self.column, self.column.carried.load_rows()
+        starts = self._total.list_rows("carried")
+        stops = find_rows(table, table[starts] + np.uint64(1))[0]  # values may share a form
+        names = [*map(describe_range, column.carried_ranges), *[VALUES] * bool(column.carried)]
+        counts = column.stored.selected_counts
+        return (stops - starts).sum() < self._summary.carried_value_count or any(
+            self._total.selected_counts.get(name, 0) < max(counts.get(name, 0), 1)
+            for name in (names if column.stored.profile else ())
+        )
+
+    def _has_job_misses(self) -> bool:
+        rows = self._summary.job_rows.load_rows()
+        indices = find_rows(self.column.carried.load_rows(), rows)[0]
+        return bool(np.isin(indices, self._total.list_rows("carried")).sum() < count_values(rows))
+
+    def _report_given(self) -> bool:
+        """Warn of variants and of unmatched exclusions. Return whether a new value is unmatched."""
+        column, total, name = self.column, self._total, self.column.name
+        matched_rows = [total.list_rows("given")]
+        if total.variant_keys:
+            keys = pa.concat_arrays(total.variant_keys)
+            is_distinct = find_rows(column.new_distinct.load_rows(), digest_texts(name, keys))[1]
+            matched_rows.append(np.concatenate(total.variant_rows)[~is_distinct])
+            if examples := pc.unique(keys.filter(is_distinct))[: MAX_EXAMPLE_COUNT + 1].to_pylist():
+                self._warn(describe_variants(name, examples, are_distinct=True))
+        if variants := total.examples.get("variant"):
+            self._warn(
+                f"{describe_variants(name, variants)}; those records are excluded too. With "
+                "--preprocessing, --lift-exclusion COLUMN=VALUE keeps one that is another key"
+            )
+        for item in column.ranges:
+            if item in column.carried_ranges and item.maximum is None:
+                self._warn(
+                    f"the exclusion {name}={item.minimum}.. of --preprocessing still applies; pass "
+                    "it to --lift-exclusion if it only held out records for validation"
+                )
+            elif item in column.given_ranges and not total.selected_counts.get(describe_range(item)):
+                self._warn(f"the exclusion on column {name!r} matches no record")
+        value_indices, rows = self._summary.value_rows.load_rows().view(np.int64).T
+        is_missed = np.ones(value_indices.max(initial=-1) + 1, np.bool_)
+        is_missed[value_indices[np.isin(rows, np.concatenate(matched_rows))]] = False
+        if not is_missed.any():
+            return False
+        given = read_given_exclusions(self._plan, self._options, column.stored)[0]
+        self._warn(given.describe_misses(is_missed))
+        missed_rows = column.given.load_rows()[rows[is_missed[value_indices]]]
+        return not find_rows(column.carried.load_rows(), missed_rows)[1].all()
+
+    def _find_inexact_keys(self, is_unaccounted: bool) -> Change | None:
+        """One in ten exact integers ends in 0, and so has fewer digits as a float too."""
+        counts = self._total.counts
+        is_amount = any(item.example.partition(".")[2].isdecimal() for item in self._total.shapes.values())
+        is_respelled = self.column.ranges or counts.get("float", 0) < counts.get("present", 0)
+        for index, item in enumerate(self._files if not is_amount else ()):
+            count = item.counts.get("inexact", 0)
+            is_whole_file = is_respelled and 2 * count > item.counts.get("present", 0)
+            if 2 * count > item.counts.get("float", 0) and (
+                is_unaccounted or is_whole_file or self.column.ranges
+            ):
+                description = "that a float has rounded; export them as integers or text"
+                return Change(description, item.examples["inexact"], index)
+        return None
+
+    def _report_change(self, change: Change) -> None:
+        name, index = self.column.name, change.file_index
+        message = (
+            f"{'' if index is None else f'{self._plan.sources[index].name}: '}column "
+            f"{self._plan.spellings.get(name, name)!r} has keys like {format_examples(change.examples)} "
+            f"{change.description}. If they are earlier keys in another form, excluded records return"
+        )
+        if not self._is_allowed:
+            raise InputError(
+                f"{message}. Export the keys as before, or pass --lift-exclusion {name} with all "
+                f"exclusions in the new form. If no key has changed, pass --allow-unmatched {name}"
+            )
+        self._warn(f"{message}; --allow-unmatched accepts that for this dataset")
+
+    def _report_new_files(self, comparison: KeyComparison) -> None:
+        pairs = zip(self._plan.sources, self._files, strict=True)
+        if names := [source.name for source, item in pairs if comparison.has_only_new_keys(item)]:
+            self._warn(
+                f"column {self.column.name!r}: no earlier key was found in {format_examples(names)}. "
+                "Those records count as new; if they only have new keys, excluded ones return"
+            )

@@ -1,0 +1,182 @@
+"""The one function that turns a cell, an option's value and a job's value into a key."""
+
+from collections.abc import Callable
+from dataclasses import dataclass, replace
+from functools import cached_property, partial
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from exactring.datasets.manifest import ColumnKind, KeyType
+from exactring.ingest.keys.key_folding import list_folded_forms
+from exactring.ingest.keys.times import DAY_LENGTH, format_times, list_local_days, shorten_midnights
+from exactring.ingest.sources.arrow_types import has_text_type
+from exactring.ingest.sources.chunk import (
+    CellError,
+    Column,
+    Mask,
+    convert_to_mask,
+    convert_to_numpy,
+)
+from exactring.ingest.values.dates import build_date_like_pattern, match_date_formats, parse_dates
+from exactring.ingest.values.keys import clear_missing_values, encode_keys
+from exactring.ingest.values.numbers import match_pattern, parse_numbers
+from exactring.ingest.values.text import build_type_error, has_date_type, parse_texts
+from exactring.job.arrays import Int32Array, Int64Array
+
+NUMBER_PATTERN = r"^[-+]?(?:\d+(?:\.\d+)?(?:[eE][-+]?\d{1,3})?|(?i:inf|infinity))$"
+MISSING_PREFIX = "\t"  # of a --missing-value in a key file; no key has a tab
+_DATE_LIKE = f"^(?:{build_date_like_pattern(4)})$"
+_CANONICAL_DATE = r"^(?:\d{4}-\d\d-\d\d(?: \d\d:\d\d:\d\d(?:\.\d+)?)?|-?infinity)$"
+_PLAIN = r"^(?:\d+|[A-Za-z]+\d+)$"  # its own key in every notation
+
+
+@dataclass(frozen=True)
+class ColumnKeys:
+    """The keys of a column. Row i has entry codes[i] of the other arrays."""
+
+    keys: pa.Array  # null for an empty or invalid cell; a --missing-value keeps its key
+    is_missing: Mask
+    is_invalid: Mask  # the cell does not fit the column
+    times: pa.Array  # of a date: "2020-03-15 10:30:00.25" in UTC
+    days: pa.Array  # of times
+    local_days: pa.Array  # null unless the day in the cell's time zone is another one
+    codes: Int32Array
+
+    @cached_property
+    def folded_forms(self) -> tuple[pa.Array, Int64Array]:
+        return list_folded_forms(self.keys.fill_null(""))
+
+    @cached_property
+    def is_present(self) -> Mask:
+        return ~self.is_missing & ~self.is_invalid
+
+    def expand_rows(self) -> "ColumnKeys":
+        """Return these keys with one entry for each row."""
+        if len(self.keys) == len(self.codes):
+            return self
+        arrays = self.keys, self.is_missing, self.is_invalid, self.times, self.days, self.local_days
+        keys, is_missing, is_invalid, times, days, local_days = (x.take(self.codes) for x in arrays)
+        codes = np.arange(len(keys), dtype=np.int32)
+        return ColumnKeys(keys, is_missing, is_invalid, times, days, local_days, codes)
+
+    def format_lines(self) -> pa.Array:
+        """Return the text that a key file has for each row."""
+        lines = self.keys
+        if (is_named := self.is_missing & convert_to_mask(lines.is_valid())).any():
+            lines = pc.if_else(is_named, pc.utf8_replace_slice(lines, 0, 0, MISSING_PREFIX), lines)
+        return lines.take(self.codes)
+
+
+def read_keys(
+    column: Column, kind: ColumnKind, key_type: KeyType | None = None, is_strict: bool = False
+) -> ColumnKeys:
+    """Return the canonical keys. With is_strict, a cell that does not fit raises CellError."""
+    cells, codes = _list_distinct_cells(column, is_strict)
+    named = clear_missing_values(cells)
+    is_missing = _match_declared_values(cells, kind)
+    is_date = np.full(len(is_missing), kind == "date" or has_date_type(cells.cells))
+    if kind != "date" and has_text_type(cells.cells):
+        is_date = match_date_like(cells.cells) | match_date_formats(named)
+    format_dates = partial(format_times, has_days=key_type == "day")
+    times, is_invalid = convert_valid_cells(named, format_dates, is_date)
+    is_invalid &= (kind == "date") & ~is_missing
+    is_text = convert_to_mask(times.is_null()) & is_missing if kind == "date" else None
+    keys, is_unreadable = convert_valid_cells(named, partial(_format_texts, kind=kind), is_text)
+    if is_strict and is_invalid.any():
+        format_dates(named.take_rows(np.flatnonzero(is_invalid)))
+    if is_strict and (is_unreadable & ~is_missing).any():
+        _format_texts(named.take_rows(np.flatnonzero(is_unreadable & ~is_missing)), kind)
+    is_invalid |= is_unreadable & ~is_missing
+    if kind == "date":
+        keys = pc.coalesce(shorten_midnights(times), keys)
+    elif key_type == "integer" and (pc.starts_with(keys, "0").true_count):
+        keys = pc.replace_substring_regex(keys, r"^0+(\d+)$", r"\1")
+    local_days = pa.nulls(len(keys), pa.large_string())
+    if key_type != "day" and times.null_count < len(times):
+        local_days, _ = convert_valid_cells(named, list_local_days, convert_to_mask(times.is_valid()))
+    is_missing |= convert_to_mask(keys.is_null()) & ~is_invalid
+    days = pc.utf8_slice_codeunits(times, 0, DAY_LENGTH)
+    return ColumnKeys(keys, is_missing, is_invalid, times, days, local_days, codes)
+
+
+def parse_key_lines(lines: pa.Array) -> ColumnKeys:
+    """Invert ColumnKeys.format_lines."""
+    encoded = pc.dictionary_encode(lines, null_encoding="encode")
+    keys = pc.utf8_ltrim(encoded.dictionary, MISSING_PREFIX)
+    is_missing = ~convert_to_mask(pc.equal(keys, encoded.dictionary))
+    times = pc.if_else(match_pattern(keys, _CANONICAL_DATE), keys, None)
+    times = pc.replace_substring_regex(times, r"^(.{10})$", r"\1 00:00:00")
+    return ColumnKeys(
+        keys,
+        is_missing,
+        np.zeros_like(is_missing),
+        times,
+        pc.utf8_slice_codeunits(times, 0, DAY_LENGTH),
+        pa.nulls(len(keys), pa.large_string()),
+        convert_to_numpy(encoded.indices),
+    )
+
+
+def match_date_like(texts: pa.Array) -> Mask:
+    return match_pattern(texts, _DATE_LIKE)
+
+
+def convert_valid_cells(
+    column: Column, convert_cells: Callable[[Column], pa.Array], is_selected: Mask | None = None
+) -> tuple[pa.Array, Mask]:
+    """Return the text of each selected row, or null, and where convert_cells raises CellError."""
+    is_invalid = np.zeros(len(column.cells), np.bool_)
+    is_left = ~is_invalid if is_selected is None else is_selected.copy()
+    while len(rows := np.flatnonzero(is_left)) > 0:
+        try:
+            texts = convert_cells(column.take_rows(rows))
+        except CellError as error:
+            is_invalid[rows if error.is_invalid is None else rows[error.is_invalid]] = True
+            is_left &= ~is_invalid
+            continue
+        if len(rows) < len(is_left):
+            texts = texts.take(pa.array(np.cumsum(is_left) - 1, mask=~is_left))
+        return texts, is_invalid
+    return pa.nulls(len(is_left), pa.large_string()), is_invalid
+
+
+def _list_distinct_cells(column: Column, is_strict: bool) -> tuple[Column, Int32Array]:
+    """Return the first row of each distinct cell, and for each row the index of its cell."""
+    try:
+        encoded = pc.dictionary_encode(column.cells, null_encoding="encode")
+    except (pa.ArrowNotImplementedError, pa.ArrowInvalid) as error:
+        if is_strict:
+            raise build_type_error(column) from error
+        return column, np.arange(len(column.cells), dtype=np.int32)
+    codes = convert_to_numpy(encoded.indices)
+    rows = np.empty(len(encoded.dictionary), np.int64)
+    rows[codes[::-1]] = np.arange(len(codes))[::-1]
+    return column.take_rows(rows), codes
+
+
+def _format_texts(column: Column, kind: ColumnKind) -> pa.Array:
+    cells = column.cells
+    if pa.types.is_integer(cells.type) or (
+        has_text_type(cells) and match_pattern(cells, _PLAIN).all()
+    ):
+        return cells.cast(pa.large_string())
+    encoded = encode_keys(column, kind)
+    return encoded.get_keys().take(encoded.codes)
+
+
+def _match_declared_values(column: Column, kind: ColumnKind) -> Mask:
+    """Return which cells are a --missing-value, in any notation."""
+
+    def mark_missing(match_cells: Callable[[Column], Mask]) -> Mask:
+        marks, _ = convert_valid_cells(column, lambda part: pa.array(match_cells(part)))
+        return convert_to_mask(marks.cast(pa.bool_()))
+
+    is_missing = np.zeros(len(column.cells), np.bool_)
+    if column.rules.missing_values:
+        is_missing |= mark_missing(lambda part: convert_to_mask(parse_texts(part).is_null()))
+        if kind != "text":
+            parse_cells = parse_dates if kind == "date" else parse_numbers
+            is_missing |= mark_missing(lambda part: np.isnan(parse_cells(part)))
+    return is_missing

@@ -1,0 +1,34 @@
+"""The keys of a stored vocabulary that lose their embedding rows."""
+
+import pyarrow as pa
+
+from exactring.ingest.keys.accounting import Account
+from exactring.ingest.keys.digest_tables import digest_vocabulary_lines, find_rows
+from exactring.ingest.sources.chunk import Mask
+
+
+def find_erased_keys(
+    account: Account, name: str, lines: pa.Array, is_included: Mask, is_excluded: Mask
+) -> Mask:
+    """Return which of lines, the hashed keys of the categorical column name, are erased.
+
+    The masks say which of them an included record has, and which an excluded one.
+    """
+    for column in account.key_plan.columns:
+        if column.name == name and (column.carried or column.given):
+            digests = digest_vocabulary_lines(lines)
+            is_carried, is_given, is_distinct = (
+                find_rows(table.load_rows(), digests)[1]
+                for table in (column.carried, column.given, column.distinct)
+            )
+            is_excluded = is_excluded | ((is_carried | is_given) & ~is_distinct)
+    if not account.deleted_names:
+        return is_excluded & ~is_included
+    # No row shows any more which keys were those of the deleted records.
+    if count := int((~is_included & ~is_excluded).sum()):
+        account.erased_key_counts[name] = count
+        account.warn(
+            f"a new exclusion on column {account.deleted_names[0]!r} selects no record of a full "
+            f"snapshot, so the {count} keys of column {name!r} that no record has are erased"
+        )
+    return ~is_included

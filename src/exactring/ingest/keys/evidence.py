@@ -1,0 +1,138 @@
+"""What a scan learns about the key columns. It merges associatively, in the order of the rows."""
+
+import functools
+import itertools
+import operator
+from collections import Counter
+from collections.abc import Callable, Iterable, Mapping, Sequence
+from typing import Literal, NamedTuple, TypeVar
+
+import msgspec
+import numpy as np
+import pyarrow as pa
+
+from exactring.ingest.keys.digest_tables import decode_rows
+from exactring.ingest.keys.given import MAX_EXAMPLE_COUNT
+from exactring.ingest.keys.shapes import thin_sample
+from exactring.job.arrays import Int64Array
+
+MAX_AFFIX_COUNT = 64  # one more shows that the keys are free text
+_Key, _Value = TypeVar("_Key"), TypeVar("_Value")
+
+# Of the included rows: those with a key, and those whose key is no plain integer, has a time, has
+# another day in UTC, is round, is a large float, or is a float that stands for several integers.
+CountName = Literal["present", "text", "time", "offset", "round", "float", "inexact"]
+# Selected variants; included keys that have the digits of another known one, or are as above.
+ExampleName = Literal["variant", "resembling", "round", "inexact"]
+
+
+class ShapeEvidence(NamedTuple):
+    row_count: int
+    min_leading_digits: int
+    max_leading_digits: int
+    example: str
+
+    def merge_with(self, other: "ShapeEvidence") -> "ShapeEvidence":
+        return ShapeEvidence(
+            self.row_count + other.row_count,
+            min(self.min_leading_digits, other.min_leading_digits),
+            max(self.max_leading_digits, other.max_leading_digits),
+            self.example,
+        )
+
+
+class ContainingKey(NamedTuple):
+    """An included key with a new affix or more digits, which has an excluded value's number."""
+
+    entry_index: int  # of the value, in the column's known entries
+    shape: int
+    key: str
+
+
+class ColumnEvidence(msgspec.Struct, kw_only=True):
+    counts: dict[CountName, int] = {}
+    examples: dict[ExampleName, tuple[str, ...]] = {}
+    flags: tuple[str, ...] | None = ()  # the distinct keys, or None if one is no flag
+    # What the exclusions select. See KeyMatches.
+    selected_counts: dict[str, int] = {}
+    carried_rows: tuple[np.ndarray, ...] = ()
+    given_rows: tuple[np.ndarray, ...] = ()
+    variant_rows: tuple[np.ndarray, ...] = ()
+    variant_keys: tuple[pa.Array, ...] = ()
+    retained_index: int | None = None  # in a rebuild, of the first included record that they select
+    # The included keys.
+    shapes: dict[int, ShapeEvidence] = {}
+    affixes: tuple[int, ...] = ()
+    sample: bytes = b""
+    # The known entries that a key is, and those whose digits another key has.
+    found_indices: frozenset[int] = frozenset()
+    resembled_indices: frozenset[int] = frozenset()
+    containing_keys: tuple[ContainingKey, ...] = ()
+
+    def list_rows(self, table: Literal["carried", "given"]) -> Int64Array:
+        parts = self.carried_rows if table == "carried" else self.given_rows
+        return np.unique(np.concatenate([np.empty(0, np.int64), *parts]))
+
+
+class KeyEvidence(msgspec.Struct):
+    columns: dict[str, ColumnEvidence] = {}
+
+    def get_column(self, name: str) -> ColumnEvidence:
+        return self.columns.get(name) or ColumnEvidence()
+
+
+def merge_evidence(earlier: KeyEvidence, later: KeyEvidence) -> KeyEvidence:
+    names = earlier.columns | later.columns
+    return KeyEvidence(
+        {name: merge_columns([earlier.get_column(name), later.get_column(name)]) for name in names}
+    )
+
+
+def list_retained_records(evidence: Sequence[KeyEvidence]) -> dict[str, int]:
+    """Return by column the first record that a rebuild includes although an exclusion selects it."""
+    columns = (pair for item in reversed(evidence) for pair in item.columns.items())
+    return {name: item.retained_index for name, item in columns if item.retained_index is not None}
+
+
+def merge_columns(parts: Sequence[ColumnEvidence]) -> ColumnEvidence:
+    def join_tuples(get_items: Callable[[ColumnEvidence], Iterable[_Value]]) -> tuple[_Value, ...]:
+        return tuple(itertools.chain.from_iterable(map(get_items, parts)))
+
+    are_flags = all(part.flags is not None for part in parts)
+    retained = (part.retained_index for part in parts if part.retained_index is not None)
+    containing = {item[:2]: item for item in join_tuples(lambda part: part.containing_keys)[::-1]}
+    return ColumnEvidence(
+        counts=_merge_mappings((part.counts for part in parts), operator.add),
+        examples=_merge_mappings((part.examples for part in parts), _merge_examples),
+        flags=(*sorted({*join_tuples(lambda part: part.flags or ())}),) if are_flags else None,
+        selected_counts=_merge_mappings((part.selected_counts for part in parts), operator.add),
+        carried_rows=join_tuples(lambda part: part.carried_rows),
+        given_rows=join_tuples(lambda part: part.given_rows),
+        variant_rows=join_tuples(lambda part: part.variant_rows),
+        variant_keys=join_tuples(lambda part: part.variant_keys),
+        retained_index=min(retained, default=None),
+        shapes=_merge_mappings((part.shapes for part in parts), ShapeEvidence.merge_with),
+        affixes=thin_affixes(join_tuples(lambda part: part.affixes)),
+        sample=thin_sample(*(decode_rows(part.sample) for part in parts)).tobytes(),
+        found_indices=frozenset(join_tuples(lambda part: part.found_indices)),
+        resembled_indices=frozenset(join_tuples(lambda part: part.resembled_indices)),
+        containing_keys=tuple(sorted(containing.values())),
+    )
+
+
+def thin_affixes(affixes: Iterable[int]) -> tuple[int, ...]:
+    return tuple(sorted({*affixes})[: MAX_AFFIX_COUNT + 1])
+
+
+def _merge_examples(earlier: tuple[str, ...], later: tuple[str, ...]) -> tuple[str, ...]:
+    return (*dict.fromkeys(earlier + later),)[: MAX_EXAMPLE_COUNT + 1]
+
+
+def _merge_mappings(
+    mappings: Iterable[Mapping[_Key, _Value]], merge_values: Callable[[_Value, _Value], _Value]
+) -> dict[_Key, _Value]:
+    merged: dict[_Key, _Value] = {}
+    for mapping in mappings:
+        for key, value in mapping.items():
+            merged[key] = merge_values(merged[key], value) if key in merged else value
+    return merged

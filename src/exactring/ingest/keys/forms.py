@@ -1,0 +1,157 @@
+"""The forms by which a value and a key are compared. They match if they have one in common."""
+
+import re
+from collections.abc import Sequence
+from typing import NamedTuple
+
+import msgspec
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from exactring.datasets.manifest import ColumnKind, ValueRules
+from exactring.errors import InputError
+from exactring.ingest.keys.canonical import ColumnKeys, match_date_like, read_keys
+from exactring.ingest.keys.digest_tables import NO_ROWS, Rows, build_rows, digest_texts
+from exactring.ingest.keys.key_folding import list_flag_forms, list_fraction_forms
+from exactring.ingest.keys.shapes import describe_keys, thin_sample
+from exactring.ingest.keys.times import DAY_LENGTH, SECOND_LENGTH, mark_instants
+from exactring.ingest.sources.chunk import Column, Mask, convert_to_mask, convert_to_numpy
+from exactring.ingest.values.dates import count_period_days, list_date_formats
+from exactring.ingest.values.keys import FRACTION_PATTERN, parse_format_fractions
+from exactring.ingest.values.notation import Notation
+from exactring.ingest.values.numbers import match_pattern
+from exactring.ingest.values.text import DEFAULT_MISSING_VALUES, build_text_array
+from exactring.ingest.values.text_guards import remove_text_guards
+from exactring.job.arrays import Int64Array
+
+ISO_DATE = r"^(?:[1-9]\d{3}|000[1-9])-\d\d-\d\d(?:[ T].+)?$"
+_BLOCK_VALUE_COUNT = 1 << 18
+
+
+class KeyForms(NamedTuple):
+    digests: Rows
+    key_indices: Int64Array
+    is_time: Mask  # the key lies in that day or second, so it is no variant of it
+
+
+class ValueReading(NamedTuple):
+    """How the values of an exclusion become cells of the column name."""
+
+    name: str
+    kind: ColumnKind
+    rules: ValueRules
+    notation: Notation
+
+    def build_column(self, texts: Sequence[str], is_iso: bool = False) -> Column:
+        """Only an empty text is missing. With is_iso, no --date-format applies."""
+        rules = msgspec.structs.replace(
+            self.rules, missing_values=(), literal_values=DEFAULT_MISSING_VALUES
+        )
+        if is_iso:
+            rules = msgspec.structs.replace(rules, date_format=None, other_date_formats=())
+        cells = remove_text_guards(pc.utf8_trim_whitespace(build_text_array(texts)))
+        return Column(self.name, self.name, cells, rules, self.notation, lambda _: "exclusion")
+
+
+class ValueRows(NamedTuple):
+    rows: Rows  # not sorted
+    value_indices: Int64Array  # for each row
+    sample: Rows
+
+
+def list_key_forms(
+    name: str, keys: ColumnKeys, has_flag_letters: bool = False, has_unfolded_form: bool = False
+) -> KeyForms:
+    """With has_flag_letters, T and F are flags. With has_unfolded_form, a key is its first form."""
+    indices = np.arange(len(keys.keys))
+    parts = [(keys.keys, indices, False)] * has_unfolded_form
+    if has_times := keys.times.null_count < len(indices):
+        seconds = pc.utf8_slice_codeunits(keys.times, 0, SECOND_LENGTH)
+        parts += [(item, indices, True) for item in (keys.days, seconds, mark_instants(keys.times))]
+        packed = pc.replace_substring(keys.days, "-", "")
+        parts += [(x, indices, False) for x in (packed, pc.utf8_slice_codeunits(packed, 0, 6))]
+    parts += [(*keys.folded_forms, False), (*list_fraction_forms(keys.keys.fill_null("")), False)]
+    if has_flag_letters:
+        flags, rows = list_flag_forms(keys.folded_forms[0])
+        parts.append((flags, keys.folded_forms[1][rows], False))
+    forms = pa.concat_arrays([part[0] for part in parts])
+    is_kept = convert_to_mask(pc.not_equal(forms, ""))
+    forms = forms if is_kept.all() else forms.filter(is_kept)
+    if has_times:  # many of them share a day
+        encoded = pc.dictionary_encode(forms)
+        digests = digest_texts(name, encoded.dictionary)[convert_to_numpy(encoded.indices)]
+    else:
+        digests = digest_texts(name, forms)
+    is_time = np.repeat([part[2] for part in parts], [len(part[1]) for part in parts])
+    return KeyForms(digests, np.concatenate([part[1] for part in parts])[is_kept], is_time[is_kept])
+
+
+def digest_values(
+    reading: ValueReading, texts: Sequence[str], has_unfolded_form: bool = False
+) -> ValueRows:
+    """Return the rows of a digest table for texts. Raises InputError for an ambiguous one.
+
+    With has_unfolded_form, each key is a form too, by which a vocabulary's line is found.
+    """
+    rows, indices, sample = [NO_ROWS], [np.empty(0, np.int64)], NO_ROWS
+    for start in range(0, len(texts), _BLOCK_VALUE_COUNT):
+        block = texts[start : start + _BLOCK_VALUE_COUNT]
+        periods = read_periods(reading, block)
+        times = build_text_array(text for item in periods.values() for text in item)
+        rows.append(build_rows(*[digest_texts(reading.name, times)] * 2, True))
+        indices.append(start + np.repeat([*periods], [*map(len, periods.values())]).astype(np.int64))
+        if periods:  # outside a column of dates, a day is also a variant of 20200315
+            is_date = reading.kind == "date"
+            block = ["" if i in periods and (is_date or ":" in x) else x for i, x in enumerate(block)]
+        kind: ColumnKind = "number" if reading.kind == "number" else "text"
+        keys = read_keys(reading.build_column(block, is_iso=True), kind, is_strict=True)
+        keys = keys.expand_rows()
+        forms, owners = keys.folded_forms
+        is_first = (np.arange(len(forms)) < len(block)) & ~np.isin(owners, [*periods])
+        if has_unfolded_form:
+            forms, owners = pa.concat_arrays([forms, keys.keys]), np.append(owners, keys.codes)
+            is_first = np.pad(is_first, (0, len(block)))
+        is_kept = keys.is_present[owners]
+        digests = digest_texts(reading.name, keys.keys.fill_null(" "))[owners[is_kept]]
+        form_digests = digest_texts(reading.name, forms.filter(is_kept))
+        rows.append(build_rows(form_digests, digests, is_first[is_kept]))
+        indices.append(start + owners[is_kept])
+        sample = thin_sample(sample, describe_keys(keys).entries[keys.is_present])
+    return ValueRows(np.concatenate(rows), np.concatenate(indices), sample)
+
+
+def read_periods(reading: ValueReading, texts: Sequence[str]) -> dict[int, list[str]]:
+    """Return, by index, the days that each date among texts covers, or its one second or instant.
+
+    Outside a column of dates only ISO dates count, because S12020 may be an identifier.
+    """
+    is_iso = match_pattern(reading.build_column(texts).cells, ISO_DATE)
+    periods = {}
+    for has_iso_form, mask in (True, is_iso), (False, ~is_iso & (reading.kind == "date")):
+        if not (indices := np.flatnonzero(mask).tolist()):
+            continue
+        column = reading.build_column([texts[index] for index in indices], has_iso_form)
+        keys = read_keys(column, "date").expand_rows()
+        is_refused = keys.is_invalid & match_date_like(column.cells) & (reading.kind != "text")
+        is_refused &= ~match_pattern(column.cells, "^0000-00-00")  # a database's placeholder
+        for text in column.cells.filter(is_refused)[:1].to_pylist():
+            raise InputError(
+                f"the exclusion on column {reading.name!r} has {text!r}, which is not a valid "
+                "date, or is ambiguous about day and month; write it as an ISO date, like 2020-01-31"
+            )
+        formats = list_date_formats(column.rules, reading.name)
+        arrays = column.cells, keys.times, parse_format_fractions(column)
+        for index, text, time, digits in zip(indices, *(x.to_pylist() for x in arrays), strict=True):
+            if time is None:
+                continue
+            if digits or re.search(FRACTION_PATTERN, text):
+                periods[index] = [time if "." in time else f"{time}.0"]
+            elif ":" in text or not time.endswith(" 00:00:00"):
+                periods[index] = [time]
+            else:
+                first = np.datetime64(time[:DAY_LENGTH])
+                seconds = float(first.astype("datetime64[s]").astype(np.int64))
+                offsets = np.arange(count_period_days(text, seconds, formats))
+                periods[index] = (first + offsets.astype("timedelta64[D]")).astype(str).tolist()
+    return periods

@@ -1,0 +1,80 @@
+"""The exclusions that options or a job give for one column, read like its cells."""
+
+from collections.abc import Iterable
+from typing import NamedTuple
+
+import numpy as np
+
+from exactring.datasets.stored_exclusions import StoredExclusion
+from exactring.errors import InputError
+from exactring.ingest.keys.forms import ValueReading, ValueRows, digest_values
+from exactring.ingest.keys.ranges import describe_range, get_range_kind, read_filter
+from exactring.ingest.keys.shapes import thin_sample
+from exactring.ingest.options import ColumnFilter
+from exactring.ingest.sources.chunk import Mask
+
+MAX_EXAMPLE_COUNT = 5
+_MAX_MISS_COUNT = 20
+
+
+class GivenExclusions(NamedTuple):
+    reading: ValueReading
+    values: list[str]
+    ranges: list[StoredExclusion]
+    excludes_missing: bool
+
+    def digest_values(self, is_categorical: bool) -> ValueRows:
+        """The sample also has the ends of the ranges, which are excluded keys too."""
+        result = digest_values(self.reading, self.values, is_categorical)
+        ranges = (item for item in self.ranges if get_range_kind(item) != "date")
+        ends = [end for item in ranges for end in (item.minimum, item.maximum) if end]
+        ends_sample = digest_values(self.reading, [end for end in ends if "." not in end]).sample
+        return result._replace(sample=thin_sample(result.sample, ends_sample))
+
+    def find_other_meaning(self, other: "GivenExclusions") -> str | None:
+        """Return a value or range that means other keys in the reading of other."""
+
+        def has_difference(texts: list[str]) -> bool:
+            tables = (digest_values(item.reading, texts).rows for item in (self, other))
+            return not np.array_equal(*tables)
+
+        texts = [text for text in self.values if not text.isalnum()]
+        if not has_difference(texts):
+            texts = [describe_range(item) for item in self.ranges if item not in other.ranges][:1]
+        while (middle := len(texts) // 2) > 0:
+            texts = texts[:middle] if has_difference(texts[:middle]) else texts[middle:]
+        return texts[0] if texts else None
+
+    def describe_misses(self, is_missed: Mask) -> str:
+        """is_missed has one item for each of values."""
+        misses = np.flatnonzero(is_missed)
+        listed = [self.values[index] for index in misses[: _MAX_MISS_COUNT + 1]]
+        return (
+            f"the exclusion on column {self.reading.name!r} matches no record for {len(misses)} of "
+            f"its {len(self.values)} values: {format_examples(listed, _MAX_MISS_COUNT)}"
+        )
+
+
+def read_filters(reading: ValueReading, filters: Iterable[ColumnFilter]) -> GivenExclusions:
+    texts, ranges = [], []
+    for column_filter in filters:
+        if isinstance(item := read_filter(reading, column_filter), list):
+            texts += item
+        else:
+            ranges.append(item)
+    values = list(filter(None, texts))
+    return GivenExclusions(reading, values, [*dict.fromkeys(ranges)], len(values) < len(texts))
+
+
+def format_examples(keys: Iterable[str], max_count: int = MAX_EXAMPLE_COUNT) -> str:
+    texts = [*map(repr, dict.fromkeys(keys))]
+    return ", ".join(texts[:max_count]) + ", ..." * (len(texts) > max_count)
+
+
+def describe_variants(name: str, keys: Iterable[str], are_distinct: bool = False) -> str:
+    start = f"column {name!r} has keys that differ from an excluded one only in their spelling"
+    end = (
+        ". The excluded spelling occurs beside them, so they are other keys and stay; if they are "
+        "not, exclude them too"
+    )
+    return f"{start}: {format_examples(sorted(keys))}{end * are_distinct}"

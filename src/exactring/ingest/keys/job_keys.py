@@ -1,0 +1,230 @@
+"""A job's exclusions by key, on a dataset of format 4.
+
+Only what the dataset hash covers decides which records they select. The other files can only
+cause a refusal, and decide what is reported.
+"""
+
+import logging
+import re
+from collections.abc import Iterator, Sequence
+from functools import partial
+from pathlib import Path
+from typing import NamedTuple
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from exactring.datasets.bitmaps import get_bitmap_name, open_bitmap
+from exactring.datasets.key_files import KeyFile
+from exactring.datasets.manifest import ColumnKind, KeyType, Manifest, ValueRules, read_manifest
+from exactring.datasets.stored_exclusions import StoredExclusion, read_dataset_exclusions
+from exactring.datasets.stored_keys import StoredKeyColumn
+from exactring.datasets.stored_notation import copy_date_rules
+from exactring.datasets.stored_schema import read_schema
+from exactring.engines.engine import LocalEngine, load_shared
+from exactring.errors import InputError, MismatchError
+from exactring.ingest.keys.canonical import parse_key_lines
+from exactring.ingest.keys.digest_tables import (
+    DigestTable,
+    digest_texts,
+    find_rows,
+    open_temporary_table,
+    sort_rows,
+)
+from exactring.ingest.keys.forms import ValueReading
+from exactring.ingest.keys.given import GivenExclusions, describe_variants, read_filters
+from exactring.ingest.keys.lifting import collect_rows
+from exactring.ingest.keys.matching import MISSING, ColumnPlan, match_keys, unite_masks
+from exactring.ingest.keys.ranges import get_range_kind
+from exactring.ingest.keys.selected_records import SelectedRecords
+from exactring.ingest.options import ColumnFilter, normalize_name
+from exactring.ingest.sources.chunk import Column, Mask
+from exactring.ingest.values.keys import list_global_codes
+from exactring.ingest.values.notation import FixedNotation, NumberFormat
+from exactring.job.arrays import Int64Array
+from exactring.numerics.sampling.excluded_records import ExcludedRecords
+
+_PART_RECORD_COUNT = 1 << 20
+_KINDS: dict[KeyType, ColumnKind] = {
+    "text": "text",
+    "integer": "number",
+    "day": "date",
+    "instant": "date",
+}
+
+_logger = logging.getLogger(__name__)
+
+
+class _PartMatches(NamedTuple):
+    is_selected: Mask
+    rows: Int64Array  # KeyMatches.given_rows
+    variant_rows: Int64Array
+    variant_keys: pa.Array
+    has_missing_keys: bool
+
+
+class JobSelection(NamedTuple):
+    records: SelectedRecords
+    items: list[StoredExclusion]  # the form in which the exclusion carries over
+
+
+def select_job_records(directory: Path, column_filter: ColumnFilter) -> JobSelection:
+    """Raises InputError if column_filter selects no record, unless `prepare` has excluded them."""
+    manifest, name = read_manifest(directory), normalize_name(column_filter.column)
+    if name not in (names := [column.name for column in manifest.key_columns]):
+        raise InputError(
+            f"an exclusion names column {column_filter.column!r}, but the key columns of "
+            f"{directory} are {names}; run `prepare` with --key {column_filter.column}"
+        )
+    stored, rules = read_dataset_exclusions(directory), manifest.preprocessing.rules
+    kind = _KINDS[_get_key_type(manifest, name)]
+    given = read_filters(ValueReading(name, kind, rules, FixedNotation(kind)), [column_filter])
+    _refuse_ambiguous_texts(directory, given, column_filter, stored.get_column(name))
+    is_categorical = any(item.name == name for item in manifest.preprocessing.categorical_columns)
+    rows, value_indices, sample = given.digest_values(is_categorical)
+    items = [*given.ranges, *[StoredExclusion(column=name, kind="missing")] * given.excludes_missing]
+    if given.values:
+        items.append(StoredExclusion(column=name, kind="rows", digests=rows.tobytes()))
+    records, parts = SelectedRecords(manifest.record_count), []
+    for first_index, part in _match_parts(directory, manifest, name, items):
+        records.add_mask(first_index, part.is_selected)
+        parts.append(part[1:])
+    matched_rows, variant_rows, variant_keys, has_missing_keys = zip(*parts, strict=True)
+    matched, variants = np.concatenate(matched_rows), pa.concat_arrays(variant_keys)
+    distinct = pc.unique(variants.filter(np.isin(np.concatenate(variant_rows), matched)))
+    if others := variants.filter(pc.invert(pc.is_in(variants, distinct))).to_pylist():
+        raise InputError(
+            f"{describe_variants(name, others)}. The job's spelling matches no record, so write "
+            "the values as the dataset has them, or pass the exclusion to `prepare`"
+        )
+    # A job may repeat last week's exclusions, whose keys this week's dataset no longer has.
+    start = f"the exclusion on column {column_filter.column!r}"
+    messages = [f"{start} matches no record" for item in given.ranges if item not in stored.items]
+    messages *= records.count == 0
+    is_missed = np.ones(len(given.values), np.bool_)
+    is_missed[value_indices[np.isin(find_rows(sort_rows(rows), rows)[0], matched)]] = False
+    if is_missed.any():
+        with open_temporary_table(directory, stored.get_column(name).table_hash) as table:
+            is_missed[value_indices[find_rows(table, rows)[1]]] = False
+        messages += [given.describe_misses(is_missed)] * bool(is_missed.any())
+    if given.excludes_missing and not (any(has_missing_keys) or items[0] in stored.items):
+        messages.append(f"{start} has an empty value, which matches no record")
+    for message in messages:
+        if records.count == 0:
+            raise InputError(message)
+        _logger.warning(message)
+    if len(distinct) > 0:
+        _logger.warning(describe_variants(name, distinct.to_pylist(), are_distinct=True))
+        digests = digest_texts(name, distinct).tobytes()
+        items.append(StoredExclusion(column=name, kind="distinct", digests=digests))
+    if len(sample) > 0:
+        count = records.count * (bool(given.values) and not given.excludes_missing)
+        items.append(
+            StoredExclusion(column=name, kind="sample", digests=sample.tobytes(), record_count=count)
+        )
+    return JobSelection(records, items)
+
+
+def match_job_items(
+    directory: Path, name: str, items: Sequence[StoredExclusion]
+) -> Iterator[tuple[int, Mask]]:
+    """Yield for each part of a dataset its first index, and which records items select in a job."""
+    manifest = read_manifest(directory)
+    if name not in (names := [column.name for column in manifest.key_columns]):
+        raise MismatchError(f"no job can have an exclusion on column {name!r}: the keys are {names}")
+    for first_index, part in _match_parts(directory, manifest, name, items):
+        yield first_index, part.is_selected
+
+
+def _get_key_type(manifest: Manifest, name: str) -> KeyType:
+    return next(column.type or "text" for column in manifest.key_columns if column.name == name)
+
+
+def _refuse_ambiguous_texts(
+    directory: Path, given: GivenExclusions, column_filter: ColumnFilter, stored: StoredKeyColumn
+) -> None:
+    """Refuse the texts whose meaning depends on the notation or the time zone of the input."""
+    reading, start = given.reading, f"the exclusion on column {column_filter.column!r} has"
+    texts = [*given.values, *filter(None, (column_filter.minimum, column_filter.maximum))]
+    for text in texts:
+        if re.fullmatch(r"\D*[1-9]\d{0,2}[.,]\d{3}\D*", text) and not text[0].isalpha():
+            raise InputError(
+                f"{start} the string {text!r}, whose mark could be decimal or group thousands; "
+                "write it as a number without quotes, like 1500 or 1.5"
+            )
+        if stored.has_offsets and reading.kind == "date" and ":" not in text:
+            raise InputError(
+                f"{start} the day {text!r}, but that column has times whose day in UTC is another "
+                "one than in their time zone; write a range of times with their offset"
+            )
+    if reading.kind == "date":
+        rules = copy_date_rules(read_schema(directory).date_rules or ValueRules(), reading.rules)
+        other = read_filters(reading._replace(rules=rules), [column_filter])
+        if text := given.find_other_meaning(other) or "":
+            raise InputError(
+                f"{start} {text!r}, which is another date with the dataset's --date-format; write "
+                "it as an ISO date, like 2020-01-31, or a period as a range of those"
+            )
+
+
+def _match_parts(
+    directory: Path, manifest: Manifest, name: str, items: Sequence[StoredExclusion]
+) -> Iterator[tuple[int, _PartMatches]]:
+    key_type, preprocessing = _get_key_type(manifest, name), manifest.preprocessing
+    codes = list_global_codes(preprocessing.rules, name)
+    column = ColumnPlan(
+        stored=StoredKeyColumn(name=name),
+        kind=_KINDS[key_type],
+        given=DigestTable(content=collect_rows(items, name, "rows").tobytes()),
+        given_ranges=tuple(item for item in items if (item.column, item.kind) == (name, "range")),
+        excludes_missing=StoredExclusion(column=name, kind="missing") in items,
+        has_distinct_variants=key_type != "integer",
+        global_codes=() if name in preprocessing.list_feature_names() else tuple(codes),
+    )
+    index = [item.name for item in manifest.key_columns].index(name)
+    key_file, starts = KeyFile(directory, manifest, index), range(0, manifest.record_count, _PART_RECORD_COUNT)
+    excluded = open_excluded_records(directory, manifest) if column.excludes_missing else None
+    with LocalEngine() as engine:
+        arguments = ((key_file, column, excluded, start) for start in starts)
+        yield from zip(starts, engine.map_tasks(_match_part, arguments), strict=True)
+
+
+def _match_part(
+    key_file: KeyFile, column: ColumnPlan, excluded: ExcludedRecords | None, start: int
+) -> _PartMatches:
+    """A job selects no variant, and no record that `prepare` excluded, whose key is missing."""
+    masks, rows, variant_rows, variant_keys, has_missing_keys = [], [], [], [], False
+    for first_index, lines in key_file.iterate_keys(start, start + _PART_RECORD_COUNT):
+        keys = parse_key_lines(lines)
+        matches = match_keys(column, keys)
+        describe_row = partial(_describe_record, first_index)
+        cells = Column(column.name, column.name, lines, describe_row=describe_row)
+        for is_refused, problem in matches.problems:
+            cells.refuse_rows(is_refused[keys.codes], problem)
+        is_selected = (unite_masks(keys, matches.selected) & ~matches.is_variant)[keys.codes]
+        if excluded is not None:
+            is_selected &= ~excluded.build_mask(first_index, first_index + len(lines))
+            has_missing_keys |= bool((matches.selected[MISSING][keys.codes] & is_selected).any())
+        masks.append(is_selected)
+        rows.append(matches.given_rows)
+        variant_rows.append(matches.variants.rows)
+        variant_keys.append(keys.keys.take(matches.variants.key_indices))
+    return _PartMatches(
+        np.concatenate(masks),
+        np.unique(np.concatenate(rows)),
+        np.concatenate(variant_rows),
+        pa.concat_arrays(variant_keys),
+        has_missing_keys,
+    )
+
+
+def _describe_record(first_index: int, row: int) -> str:
+    return f"record {first_index + row}"
+
+
+def open_excluded_records(directory: Path, manifest: Manifest) -> ExcludedRecords:
+    count, records = manifest.record_count, manifest.excluded_records
+    hashes = [records.bitmap_hash] if records and records.bitmap_hash else []
+    bitmaps = [open_bitmap(directory / get_bitmap_name(item), item, count) for item in hashes]
+    return ExcludedRecords(count, manifest.excluded_ranges, bitmaps)

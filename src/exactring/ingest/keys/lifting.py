@@ -1,0 +1,102 @@
+"""The exclusions of --preprocessing on one column, less those that --lift-exclusion names."""
+
+import contextlib
+from collections.abc import Sequence
+from dataclasses import dataclass, field
+
+import numpy as np
+
+from exactring.datasets.stored_exclusions import ExclusionKind, StoredExclusion
+from exactring.datasets.stored_keys import StoredKeyColumn
+from exactring.errors import InputError
+from exactring.ingest.keys.canonical import read_keys
+from exactring.ingest.keys.digest_tables import (
+    NO_ROWS,
+    Rows,
+    build_rows,
+    contains_rows,
+    decode_rows,
+    digest_texts,
+    find_rows,
+    sort_rows,
+)
+from exactring.ingest.keys.forms import ValueReading, digest_values, list_key_forms
+from exactring.ingest.keys.ranges import match_range, read_filter
+from exactring.ingest.keys.shapes import thin_sample
+from exactring.ingest.options import ColumnFilter
+
+
+def collect_rows(items: Sequence[StoredExclusion], name: str, kind: ExclusionKind) -> Rows:
+    """Return the sorted digests that items have for this column and kind."""
+    return sort_rows(*(decode_rows(x.digests) for x in items if (x.column, x.kind) == (name, kind)))
+
+
+@dataclass
+class CarriedColumn:
+    """The carried values are those of table and job_rows that are not in lifted_rows."""
+
+    table: Rows
+    job_rows: Rows
+    ranges: list[StoredExclusion]
+    excludes_missing: bool
+    distinct: Rows
+    sample: Rows
+    lifted_rows: Rows = field(default_factory=lambda: NO_ROWS)
+    lifted_items: list[StoredExclusion] = field(default_factory=list)  # other than lifted_rows
+
+    @classmethod
+    def from_items(
+        cls, stored: StoredKeyColumn, table: Rows, items: Sequence[StoredExclusion]
+    ) -> "CarriedColumn":
+        name = stored.name
+        return cls(
+            table,
+            collect_rows(items, name, "rows"),
+            [item for item in items if (item.column, item.kind) == (name, "range")],
+            StoredExclusion(column=name, kind="missing") in items,
+            collect_rows(items, name, "distinct"),
+            thin_sample(decode_rows(stored.value_sample), collect_rows(items, name, "sample")),
+        )
+
+    def lift_text(self, reading: ValueReading, text: str) -> bool:
+        """Lift VALUE or MIN..MAX, and return whether it was excluded."""
+        if not text:
+            was_excluded, self.excludes_missing = self.excludes_missing, False
+            self.lifted_items.append(StoredExclusion(column=reading.name, kind="missing"))
+            return was_excluded
+        minimum, dots, maximum = text.partition("..")
+        if not (dots and (minimum or maximum)):
+            return self._lift_value(reading, text, may_be_variant=True)
+        bounds = ColumnFilter(column=reading.name, minimum=minimum or None, maximum=maximum or None)
+        with contextlib.suppress(InputError):  # a value with two points may be no range
+            if isinstance(item := read_filter(reading, bounds), list):
+                text = item[0]
+            elif item in self.ranges:
+                self.ranges.remove(item)
+                self.lifted_items.append(item)
+                return True
+        return self._lift_value(reading, text, may_be_variant=False)
+
+    def _lift_value(self, reading: ValueReading, text: str, may_be_variant: bool) -> bool:
+        """An excluded value takes its variants with it, but a variant is lifted alone."""
+        rows, _, sample = digest_values(reading, [text], has_unfolded_form=True)
+        if was_excluded := bool(self._contains_rows(rows).any()):
+            # A converted table does not say which value a folded form belongs to.
+            rows = sort_rows(rows, build_rows(rows, np.zeros_like(rows), False))
+            self.lifted_rows = sort_rows(self.lifted_rows, rows[self._contains_rows(rows)])
+            self.sample = self.sample[~find_rows(sample, self.sample)[1]]
+        if reading.kind == "date" or not may_be_variant:
+            return was_excluded
+        keys = read_keys(reading.build_column([text]), reading.kind)
+        forms = list_key_forms(reading.name, keys, has_flag_letters=True)
+        is_variant = any(match_range(item, keys, ()).is_variant.any() for item in self.ranges)
+        for digest in forms.digests[~forms.is_time, None]:
+            for table in self.table, self.job_rows:
+                start, stop = find_rows(table, np.vstack([digest, digest + np.uint64(1)]))[0]
+                is_variant |= not contains_rows(self.lifted_rows, table[start:stop]).all()
+        if is_variant:
+            self.distinct = sort_rows(self.distinct, digest_texts(reading.name, keys.keys))
+        return was_excluded or is_variant
+
+    def _contains_rows(self, rows: Rows) -> np.ndarray:
+        return contains_rows(self.table, rows) | contains_rows(self.job_rows, rows)

@@ -1,0 +1,144 @@
+"""The rows of a chunk that `prepare` does not exclude, and their keys."""
+
+from dataclasses import replace
+from typing import NamedTuple
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from exactring.datasets.manifest import ValueRules
+from exactring.ingest.keys.canonical import NUMBER_PATTERN, ColumnKeys, read_keys
+from exactring.ingest.keys.evidence import ColumnEvidence, KeyEvidence
+from exactring.ingest.keys.given import MAX_EXAMPLE_COUNT
+from exactring.ingest.keys.matching import ColumnPlan, KeyMatches, match_keys, unite_masks
+from exactring.ingest.keys.plan import KeyPlan
+from exactring.ingest.keys.profiling import list_examples, profile_keys
+from exactring.ingest.keys.ranges import describe_range, get_range_kind
+from exactring.ingest.keys.shapes import match_float_cells
+from exactring.ingest.sources.chunk import Chunk, Column, Mask, convert_to_numpy
+from exactring.ingest.values.numbers import match_pattern
+from exactring.numerics.sampling.ranges import convert_ranges_to_mask, merge_ranges
+
+MISORDERED_SUFFIX = " only as text"  # in selected_counts, after the name of a range
+_MAX_ROUNDING_ERROR = 0.005  # relative, of a number with three significant digits
+
+
+class Selection(NamedTuple):
+    is_included: Mask
+    keys: list[pa.Array]  # for each of KeyPlan.key_names, each row's line; null if it is excluded
+    evidence: KeyEvidence
+
+
+class _MatchedColumn(NamedTuple):
+    plan: ColumnPlan
+    cells: Column
+    keys: ColumnKeys
+    matches: KeyMatches
+
+    def match_rows(self) -> Mask:
+        is_selected: Mask = unite_masks(self.keys, self.matches.selected)[self.keys.codes]
+        return is_selected
+
+
+def select_rows(
+    key_plan: KeyPlan, rules: ValueRules, chunk: Chunk, is_included: Mask | None = None
+) -> Selection:
+    """Raises CellError for a cell that does not fit, unless an exclusion selects its row.
+
+    In a rebuild, is_included replaces the result of the exclusions.
+    """
+    columns = [_match_column(column, rules, chunk) for column in key_plan.columns]
+    if is_included is None:
+        selections = [_match_indices(key_plan, chunk), *(item.match_rows() for item in columns)]
+        match_counts = np.sum(selections, axis=0)
+        is_included = match_counts == 0
+        for column, is_selected in zip(columns, selections[1:], strict=True):
+            _refuse_cells(column, match_counts == is_selected)
+    lines = {x.plan.name: x.keys for x in columns if x.plan.name in key_plan.key_names}
+    keys = [lines[name].format_lines() for name in key_plan.key_names]
+    if not is_included.all():
+        keys = [pc.if_else(is_included, item, None) for item in keys]
+    evidence = {x.plan.name: _gather_evidence(x, is_included, chunk.first_index) for x in columns}
+    return Selection(is_included, keys, KeyEvidence(evidence))
+
+
+def match_included_rows(key_plan: KeyPlan, rules: ValueRules, chunk: Chunk) -> Mask:
+    """Like select_rows, but a cell that cannot be compared selects nothing."""
+    is_excluded = _match_indices(key_plan, chunk)
+    for column in key_plan.columns:
+        if column.compares_keys or column.excludes_missing:
+            is_excluded = is_excluded | _match_column(column, rules, chunk).match_rows()
+    return ~is_excluded
+
+
+def _match_indices(key_plan: KeyPlan, chunk: Chunk) -> Mask:
+    start = chunk.first_index
+    return convert_ranges_to_mask(merge_ranges(key_plan.excluded_rows), start, start + chunk.row_count)
+
+
+def _match_column(plan: ColumnPlan, rules: ValueRules, chunk: Chunk) -> _MatchedColumn:
+    notation = chunk.notation.get_selection_notation().copy_without_history()
+    cells = replace(chunk, notation=notation).get_column(plan.name, rules)
+    keys = read_keys(cells, plan.kind, plan.stored.type)
+    return _MatchedColumn(plan, cells, keys, match_keys(plan, keys))
+
+
+def _refuse_cells(column: _MatchedColumn, is_checked: Mask) -> None:
+    """is_checked has the rows that no exclusion on another column, or by index, selects."""
+    plan, cells, keys, matches = column
+    if len(rows := np.flatnonzero(keys.is_invalid[keys.codes] & is_checked)) > 0:
+        read_keys(cells.take_rows(rows), plan.kind, plan.stored.type, is_strict=True)
+    for is_refused, problem in matches.problems:
+        cells.refuse_rows(is_refused[keys.codes] & is_checked, problem)
+    for name, is_misordered in matches.misordered.items():
+        if plan.stored.selected_counts.get(name + MISORDERED_SUFFIX) == 0:
+            others = {other: mask for other, mask in matches.selected.items() if other != name}
+            cells.refuse_rows(
+                (is_misordered & ~unite_masks(keys, others))[keys.codes] & is_checked,
+                f"which is in the excluded range {name} only by its spelling, unlike any earlier "
+                "key. Exclude it as a value, or pass the range to --lift-exclusion and give it again",
+            )
+
+
+def _gather_evidence(column: _MatchedColumn, is_included: Mask, first_index: int) -> ColumnEvidence:
+    plan, _, keys, matches = column
+    row_counts = included_counts = np.bincount(keys.codes, minlength=len(keys.keys))
+    if not is_included.all():
+        included_counts = np.bincount(keys.codes[is_included], minlength=len(keys.keys))
+    evidence = profile_keys(plan, keys, included_counts)
+    masks = matches.selected | {
+        describe_range(item) + MISORDERED_SUFFIX: matches.misordered[describe_range(item)]
+        for item in plan.ranges
+        if get_range_kind(item) == "text"
+    }
+    evidence.selected_counts = {name: int(row_counts[mask].sum()) for name, mask in masks.items()}
+    evidence.examples["variant"] = list_examples(keys, matches.is_variant)
+    evidence.carried_rows = (matches.carried_rows,) * (len(matches.carried_rows) > 0)
+    evidence.given_rows = (matches.given_rows,) * (len(matches.given_rows) > 0)
+    if len(matches.variants.rows) > 0:
+        evidence.variant_rows = (matches.variants.rows,)
+        evidence.variant_keys = (keys.keys.take(matches.variants.key_indices),)
+    if matches.selected and (is_retained := column.match_rows() & is_included).any():
+        evidence.retained_index = first_index + int(is_retained.argmax())
+    if plan.compares_keys:
+        _count_floats(column, is_included, evidence)
+    return evidence
+
+
+def _count_floats(column: _MatchedColumn, is_included: Mask, evidence: ColumnEvidence) -> None:
+    """Without excluded values, only the floats near the end of a range count."""
+    plan, cells, keys, _ = column
+    is_float, is_inexact = match_float_cells(cells.cells)
+    if not is_float.any():
+        return
+    is_relevant = is_included & bool(plan.carried or plan.given)
+    numbers = pc.if_else(match_pattern(keys.keys, NUMBER_PATTERN), keys.keys, None)
+    values = convert_to_numpy(numbers.cast(pa.float64()))[keys.codes]
+    for item in (item for item in plan.ranges if get_range_kind(item) == "number"):
+        for end in filter(None, (item.minimum, item.maximum)):
+            is_relevant |= np.isclose(values, float(end), rtol=_MAX_ROUNDING_ERROR)
+    rows = np.flatnonzero(is_inexact & is_float & is_relevant)
+    evidence.counts |= {"float": int((is_float & is_relevant).sum()), "inexact": len(rows)}
+    examples = cells.cells.take(rows[:MAX_EXAMPLE_COUNT]).to_pylist()
+    evidence.examples["inexact"] = tuple(map(str, examples))

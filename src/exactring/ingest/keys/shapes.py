@@ -1,0 +1,163 @@
+"""The shapes and the sample of a column's keys, which show whether a later export changed them."""
+
+from typing import NamedTuple
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from exactring.ingest.keys.canonical import ColumnKeys
+from exactring.ingest.keys.digest_tables import NO_ROWS, Rows, sort_rows
+from exactring.ingest.sources.arrow_types import has_text_type
+from exactring.ingest.sources.chunk import Mask, convert_to_numpy
+from exactring.ingest.sources.lines import get_text_buffers
+from exactring.ingest.values.key_shapes import may_have_marks
+from exactring.job.arrays import Bytes, Int64Array
+from exactring.kernels.jit import compile_kernel, inline_kernel
+
+SAMPLE_SIZE = 1024
+OPAQUE_PATTERN = "*"  # of a key with more than _MAX_RUN_COUNT runs, like a hash
+_MAX_RUN_COUNT = 4
+_ZERO, _NINE, _LETTER, _LAST_LETTER, _OPAQUE = b"09AZ*"
+_TEXTS = "Array(int64, 1, 'C', readonly=True), Array(uint8, 1, 'C', readonly=True)"
+_EXPONENT_FORM = r"^\s*[-+]?\d[.,](?P<fraction>\d{2,})[eE]\+?(?P<exponent>\d{1,2})\s*$"
+
+
+class KeyDescriptions(NamedTuple):
+    """Each array has one item for each key."""
+
+    forms: pa.Array  # the shortest folded form, which all else describes
+    entries: Rows  # of a sample: the hash of the number that its digits spell, and its own hash
+    affixes: Int64Array
+    shapes: Int64Array  # see decode_shape
+    leading_digits: Int64Array
+    digit_counts: Int64Array
+    is_round: Mask  # a multiple of 10, or a large number that a float has exactly
+
+
+@inline_kernel
+def _mix_bits(word: np.uint64) -> np.uint64:
+    word = (word ^ (word >> np.uint64(31))) * np.uint64(0x9E3779B97F4A7C15)
+    word = (word ^ (word >> np.uint64(29))) * np.uint64(0xD6E8FEB86659FD93)
+    return word ^ (word >> np.uint64(32))
+
+
+@inline_kernel
+def _hash_word(word: np.uint64) -> np.uint64:
+    """The sum of two permutations has no inverse, so a key can only be guessed."""
+    return _mix_bits(word + np.uint64(1)) + _mix_bits(word ^ np.uint64(0xA5A5A5A5C3C3C3C3))
+
+
+@inline_kernel
+def _fits_float(number: np.uint64, mantissa_bits: int) -> bool:
+    limit = np.uint64(1) << np.uint64(mantissa_bits)
+    return bool(number > limit and float(number) < float(number & -number) * float(limit))
+
+
+@compile_kernel(f"void({_TEXTS}, uint64[:, ::1], int64[:, ::1])")
+def _describe_texts(offsets: Int64Array, content: Bytes, entries: Rows, fields: Int64Array) -> None:
+    factor = np.uint64(0x100000001B3)
+    for row in range(len(offsets) - 1):
+        start, stop = offsets[row], offsets[row + 1]
+        text_hash = affix_hash = number = np.uint64(0)
+        pattern = run_count = digit_count = leading_digits = last_symbol = 0
+        for index in range(start, stop):
+            symbol = byte = np.int64(content[index])
+            text_hash = (text_hash ^ np.uint64(byte)) * factor
+            if _ZERO <= byte <= _NINE:
+                symbol, number = _NINE, number * np.uint64(10) + np.uint64(byte - _ZERO)
+                if digit_count < 2:
+                    leading_digits += (byte - _ZERO) * (1 if digit_count else 10)
+                digit_count += 1
+            else:
+                affix_hash = (affix_hash ^ np.uint64(byte)) * factor
+                if byte > 127 or _LETTER <= byte <= _LAST_LETTER:
+                    symbol = _LETTER
+            if symbol != last_symbol:
+                pattern, run_count, last_symbol = pattern << 8 | symbol, run_count + 1, symbol
+        is_counter = digit_count > 0 and run_count <= _MAX_RUN_COUNT
+        pattern = pattern if run_count <= _MAX_RUN_COUNT else _OPAQUE
+        entries[row, 0] = _hash_word(number if digit_count else text_hash)
+        entries[row, 1] = _hash_word(text_hash)
+        fields[0, row] = _hash_word(affix_hash) >> np.uint64(32)
+        fields[1, row] = (digit_count if is_counter else stop - start) << 32 | pattern
+        fields[2, row], fields[3, row] = leading_digits, digit_count
+        fields[4, row] = digit_count > 0 and (
+            content[stop - 1] == _ZERO or _fits_float(number, 24) or _fits_float(number, 53)
+        )
+
+
+def describe_keys(keys: ColumnKeys) -> KeyDescriptions:
+    forms, owners = keys.folded_forms
+    if len(forms) > (count := len(keys.keys)):
+        order = np.lexsort((convert_to_numpy(pc.binary_length(forms)), owners))
+        forms = forms.take(order[np.searchsorted(owners[order], np.arange(count))])
+    entries, fields = np.empty((count, 2), np.uint64), np.empty((5, count), np.int64)
+    _describe_texts(*get_text_buffers(forms), entries, fields)
+    return KeyDescriptions(forms, entries, *fields[:4], fields[4] != 0)
+
+
+def decode_shape(shape: int) -> tuple[str, int]:
+    """Return the pattern and the size of a KeyShape."""
+    return (shape & 0xFFFFFFFF).to_bytes(4).lstrip(b"\0").decode(), shape >> 32
+
+
+@compile_kernel(f"void({_TEXTS}, int64, Array(uint64, 1, 'C', readonly=True), int64[::1])")
+def _find_numbers(
+    offsets: Int64Array, content: Bytes, width: int, hashes: np.ndarray, rows: Int64Array
+) -> None:
+    for row in range(len(offsets) - 1):
+        text = content[offsets[row] : offsets[row + 1]]
+        positions = np.flatnonzero((text >= _ZERO) & (text <= _NINE))
+        count = len(positions)
+        spans, start = [(0, count)], 0
+        longest = 0, 0
+        for stop in range(1, count + 1):
+            if stop == count or positions[stop] > positions[stop - 1] + 1:
+                if stop - start >= longest[1] - longest[0]:
+                    longest = start, stop
+                start = stop
+            if 0 < width <= stop:
+                spans.append((stop - width, stop))
+        spans.append(longest)
+        for start, stop in spans:
+            number = np.uint64(0)
+            for index in positions[start:stop]:
+                number = number * np.uint64(10) + np.uint64(text[index] - _ZERO)
+            index = np.searchsorted(hashes, _hash_word(number))
+            while count > 0 and index < len(hashes) and hashes[index] == _hash_word(number):
+                rows[index] = row
+                index += 1
+
+
+def find_containing_keys(forms: pa.Array, sample: Rows, width: int) -> Int64Array:
+    """Return for each entry of sample the index of one of forms that contains its number, or -1.
+
+    The number is all the digits of a form, its longest run of them, or any width adjacent ones.
+    """
+    rows = np.full(len(sample), -1)
+    _find_numbers(*get_text_buffers(forms), width, np.ascontiguousarray(sample[:, 0]), rows)
+    return rows
+
+
+def thin_sample(*parts: Rows) -> Rows:
+    """Return the smallest entries. Keys with the same digits are thus sampled together."""
+    entries = np.concatenate([NO_ROWS, *parts])
+    if len(entries) > (count := 4 * SAMPLE_SIZE):
+        smallest = sort_rows(entries[entries[:, 0] <= np.partition(entries[:, 0], count)[count]])
+        entries = smallest if len(smallest) >= SAMPLE_SIZE else entries
+    return sort_rows(entries)[:SAMPLE_SIZE].copy()
+
+
+def match_float_cells(cells: pa.Array) -> tuple[Mask, Mask]:
+    """Return which cells are large floats, and which of those stand for several integers."""
+    if pa.types.is_floating(cells.type):
+        values = abs(convert_to_numpy(cells))
+        is_large = np.isfinite(values) & (values > 2 << np.finfo(values.dtype).nmant)
+        return is_large, is_large
+    if not (has_text_type(cells) and may_have_marks(cells)):
+        return (is_large := np.zeros(len(cells), np.bool_)), is_large
+    fractions, exponents = pc.extract_regex(cells, _EXPONENT_FORM).flatten()
+    digit_counts = convert_to_numpy(pc.binary_length(fractions).fill_null(0))
+    powers = convert_to_numpy(exponents.fill_null("0").cast(pa.int64()))
+    return digit_counts > 0, digit_counts < powers
