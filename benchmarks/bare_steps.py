@@ -15,7 +15,7 @@ import numpy as np
 from benchmarks.model_health import average_final_losses, measure_active_shares
 from benchmarks.observation import Throughput
 from exactring.cluster.worker.allocator import configure_allocator
-from exactring.compat.readers.job_loading import load_job
+from exactring.compat.job_loading import load_job
 from exactring.datasets.source import open_source
 from exactring.kernels.threads import ThreadPool
 from exactring.numerics.model.statistics import summarize_statistics

@@ -16,7 +16,7 @@ from benchmarks.workloads import WORKLOADS, write_job_file
 from exactring.cluster.control.copies.placement import list_held_chunks, place_on_workers
 from exactring.cluster.protocol import Member
 from exactring.cluster.settings import RunOptions
-from exactring.compat.readers.job_loading import load_job
+from exactring.compat.job_loading import load_job
 from exactring.job.spec import Job
 from exactring.step.collective.plan import RingMember, RingPlan
 from tests.support.rings import RingWorker

@@ -22,7 +22,7 @@ import numpy as np
 
 from benchmarks import workloads
 from benchmarks.model_health import average_final_losses, measure_active_shares
-from exactring.compat.readers.job_loading import load_job
+from exactring.compat.job_loading import load_job
 from exactring.datasets.source import open_source
 from exactring.job.arrays import Batch
 from exactring.job.layout import CHUNK_VALUE_COUNT

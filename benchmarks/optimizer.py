@@ -15,7 +15,7 @@ from pathlib import Path
 import numpy as np
 
 from benchmarks.workloads import write_job_file
-from exactring.compat.readers.job_loading import load_job
+from exactring.compat.job_loading import load_job
 from exactring.job.arrays import SparseRows
 from exactring.job.layout import CHUNK_VALUE_COUNT, Layout
 from exactring.kernels.threads import ThreadPool

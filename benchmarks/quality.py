@@ -17,7 +17,7 @@ from numpy.typing import NDArray
 from benchmarks.float_twin import FloatTwin
 from benchmarks.public_data import HMEQ_PATH
 from exactring.compat.dispatch import prepare_dataset
-from exactring.compat.readers.job_loading import load_job
+from exactring.compat.job_loading import load_job
 from exactring.data.encoding import encode_inputs
 from exactring.datasets.source import open_source
 from exactring.ingest.options import PrepareOptions

@@ -21,7 +21,7 @@ from benchmarks.workloads import WORKLOADS, write_job_file
 from exactring.cluster.network.certificates import create_credentials
 from exactring.cluster.network.credentials import load_tls_contexts
 from exactring.cluster.worker.allocator import configure_allocator
-from exactring.compat.readers.job_loading import load_job
+from exactring.compat.job_loading import load_job
 from exactring.step.collective import offset_trees
 from exactring.step.collective.plan import Collective
 from exactring.step.dense import waves

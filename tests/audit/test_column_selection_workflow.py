@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from exactring import api
 from exactring.audit.report.page import write_report
 from exactring.audit.verify import verify_bundle
-from exactring.compat.readers.job_loading import load_job
+from exactring.compat.job_loading import load_job
 from exactring.errors import InputError, MismatchError
 from exactring.job.hashes import hash_job
 from exactring.saved_state.bundle import Bundle

@@ -8,7 +8,7 @@ from exactring import api
 from exactring.audit.rebuild import rebuild_dataset
 from exactring.audit.run_settings import load_run_settings
 from exactring.cluster.settings import RunOptions
-from exactring.compat.readers.job_loading import load_job
+from exactring.compat.job_loading import load_job
 from exactring.datasets.stored_exclusions import read_dataset_exclusions
 from exactring.errors import InputError
 from tests.support.bundles import train_and_export

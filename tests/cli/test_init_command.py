@@ -5,7 +5,7 @@ import pyarrow as pa
 import pytest
 
 from exactring import api
-from exactring.compat.readers.job_loading import load_job
+from exactring.compat.job_loading import load_job
 from exactring.datasets.manifest import read_data_summary
 from exactring.errors import InputError
 from exactring.job.hashes import hash_job

@@ -7,7 +7,7 @@ import msgspec
 import pytest
 
 from exactring import api
-from exactring.compat.readers.job_loading import load_job
+from exactring.compat.job_loading import load_job
 from exactring.errors import InputError
 from exactring.job.hashes import hash_job
 from exactring.job.job_file import JobFile, describe_job_file, resolve_job

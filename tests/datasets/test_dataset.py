@@ -99,7 +99,7 @@ def test_altered_vocabulary_is_detected(preparer, table):
     ("modules", "absent"),
     [
         ("exactring.datasets.source, exactring.numerics.sampling.schedule", {"pyarrow"}),
-        ("exactring.compat.readers.job_loading, exactring.cli.data_commands", {"pyarrow", "numba"}),
+        ("exactring.compat.job_loading, exactring.cli.data_commands", {"pyarrow", "numba"}),
     ],
 )
 def test_modules_do_not_import_heavy_libraries(modules, absent):

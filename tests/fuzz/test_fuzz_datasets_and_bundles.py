@@ -15,7 +15,7 @@ import pyarrow.parquet as pq
 import pytest
 
 from exactring.audit.verify import verify_bundle
-from exactring.compat.readers.job_loading import load_job
+from exactring.compat.job_loading import load_job
 from exactring.data.encoding import encode_inputs
 from exactring.datasets.dataset import DatasetSource
 from exactring.datasets.source import open_source

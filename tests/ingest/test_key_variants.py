@@ -3,8 +3,8 @@
 import pyarrow as pa
 import pytest
 
+from exactring.compat.job_loading import load_job
 from exactring.compat.readers.exclusions.carried_exclusions import digest_tokens
-from exactring.compat.readers.job_loading import load_job
 from exactring.datasets.manifest import OTHER_CATEGORY
 from exactring.datasets.stored_exclusions import read_dataset_exclusions
 from exactring.errors import InputError

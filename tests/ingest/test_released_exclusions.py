@@ -4,7 +4,7 @@ import json
 
 import pytest
 
-from exactring.compat.readers.job_loading import collect_value_exclusions
+from exactring.compat.job_loading import collect_value_exclusions
 from exactring.datasets.stored_exclusions import (
     find_dropped_column,
     read_bundle_exclusions,

@@ -8,7 +8,7 @@ import pytest
 from msgspec import UNSET
 
 from exactring import api
-from exactring.compat.readers.job_loading import load_job
+from exactring.compat.job_loading import load_job
 from exactring.errors import InputError
 from exactring.job.layout import Layout
 from exactring.job.revision import find_revision_problem

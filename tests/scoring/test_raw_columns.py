@@ -9,7 +9,7 @@ import numpy as np
 import pyarrow as pa
 import pytest
 
-from exactring.compat.readers.job_loading import load_job
+from exactring.compat.job_loading import load_job
 from exactring.ingest.options import ColumnFilter
 from exactring.job.layout import Layout
 from exactring.scoring.float_export import convert_tensors

@@ -5,7 +5,7 @@ import shutil
 import msgspec
 
 from exactring.audit.lineage import collect_lineage
-from exactring.compat.readers.job_loading import collect_value_exclusions, load_job
+from exactring.compat.job_loading import collect_value_exclusions, load_job
 from exactring.ingest.options import ColumnFilter
 from exactring.saved_state.checksums import write_checksums
 

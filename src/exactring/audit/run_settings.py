@@ -14,7 +14,7 @@ from exactring.audit.verify import check_bundle
 from exactring.audit.warm_start import read_warm_start, resolve_warm_start
 from exactring.cluster.coordinator.job_inputs import restore_run_settings
 from exactring.cluster.settings import Origin, ReplayedBundle, RunOptions, RunSettings
-from exactring.compat.readers.job_loading import collect_value_exclusions, load_job
+from exactring.compat.job_loading import collect_value_exclusions, load_job
 from exactring.datasets.bundle_files import SUMMARY_NAME, check_outside_bundles
 from exactring.datasets.lineage_revisions import encode_job_values
 from exactring.datasets.manifest import MANIFEST_NAME, hash_manifest, read_manifest

@@ -58,7 +58,7 @@ def resolve_warm_start(
         raise MismatchError(f"{bundle.directory} was replaced while the job was being loaded")
     parent_masters = read_verified_model(bundle)
     if job.synthetic is None and paths.dataset is not None:
-        _check_exclusions(bundle, exclusions)
+        _check_exclusions(bundle, exclusions, paths.dataset)
         column = find_dropped_column(exclusions, read_dataset_exclusions(paths.dataset))
         if column and job.data.categorical_names:
             _logger.warning(
@@ -145,8 +145,16 @@ def _check_model(bundle: Bundle, job: Job) -> None:
         )
 
 
-def _check_exclusions(bundle: Bundle, exclusions: StoredExclusions) -> None:
-    if column := find_dropped_column(read_bundle_exclusions(bundle.directory), exclusions):
+def _check_exclusions(bundle: Bundle, exclusions: StoredExclusions, dataset: Path) -> None:
+    parent = read_bundle_exclusions(bundle.directory)
+    if parent.list_columns() and (parent.columns or exclusions.columns):
+        from exactring.compat import exclusions as tables  # loads PyArrow
+
+        directory = bundle.directory / PREPROCESSING_NAME
+        column = tables.find_dropped_column(parent, directory, exclusions, dataset)
+    else:
+        column = find_dropped_column(parent, exclusions)
+    if column:
         raise InputError(
             f"model.warm_start: {bundle.directory} excludes values of column {column!r} that "
             "neither the dataset nor the job excludes from step 1; run `prepare --preprocessing "

@@ -1,6 +1,7 @@
 """The commands `prepare` and `samples`."""
 
 import dataclasses
+import itertools
 import re
 import sys
 from collections.abc import Iterator
@@ -13,6 +14,7 @@ from exactring.cli.imports import shorten_imports
 from exactring.cli.options import JobArgument, JsonOption
 from exactring.cli.output import print_json
 from exactring.datasets.manifest import RESERVED_CATEGORY_COUNT, PercentMode
+from exactring.datasets.stored_keys import MAX_EXCLUDED_VALUE_COUNT, check_value_count
 from exactring.errors import InputError
 from exactring.ingest.options import (
     DEFAULT_MAX_CATEGORIES,
@@ -148,6 +150,10 @@ def run_prepare(
         bool, Option("--keep-vocabularies", help="Add and remove no key of --preprocessing.")
     ] = False,
     allow_unknown: AllowUnknownOption = None,
+    allow_unmatched: Annotated[
+        Texts,
+        _declare_option("--allow-unmatched", "COLUMN", "Accept keys that seem to have changed."),
+    ] = None,
     format_version: Annotated[
         int | None,
         _declare_option("--format-version", "N", "Default: 3. 1 or 2 repeat an old dataset."),
@@ -185,6 +191,7 @@ def run_prepare(
         date_format=date_format,
         earliest_year=earliest_year,
         allow_unknown=allow_unknown or (),
+        allow_unmatched=allow_unmatched or (),
         min_category_count=min_category_count,
         max_categories=max_categories,
         excluded_rows=[_parse_row_range(text) for text in exclude_rows or ()],
@@ -216,7 +223,7 @@ def run_samples(
     """Print the records of a step, or the steps of a record, one per line."""
     if (step is None) == (record is None):
         raise InputError("pass exactly one of --step and --record")
-    from exactring.compat.readers.job_loading import load_job
+    from exactring.compat.job_loading import load_job
     from exactring.datasets.bitmaps import open_bitmaps
     from exactring.job.spec import NUMERICS_VERSIONS, WarmStart
     from exactring.numerics.sampling.schedule import Schedule
@@ -259,16 +266,27 @@ def _parse_filters(
         yield ColumnFilter(column=column, values=[value])
     for column, path in _split_assignments("--exclude-file", files):
         try:
-            lines = parse_path(path).read_text(encoding="utf-8-sig").split("\n")
+            _check_line_count(parse_path(path))
+            text = parse_path(path).read_text(encoding="utf-8-sig")
         except (OSError, UnicodeError) as error:
             raise InputError(f"--exclude-file {path}: {error}") from error
-        cells = [_unquote_cell(line) if removes_quotes else line for line in lines if line.strip()]
-        yield ColumnFilter(column=column, values=cells)
+        cells: Iterator[str] = filter(str.strip, text.split("\n"))
+        cells = map(_unquote_cell, cells) if removes_quotes and '"' in text else cells
+        yield ColumnFilter(column=column, values=list(cells))
     for column, bounds in _split_assignments("--exclude-range", ranges):
         minimum, dots, maximum = bounds.partition("..")
         if not dots:
             raise InputError(f"--exclude-range {bounds!r} is not MIN..MAX, MIN.. or ..MAX")
         yield ColumnFilter(column=column, minimum=minimum or None, maximum=maximum or None)
+
+
+def _check_line_count(path: Path) -> None:
+    """Refuse a file of too many values before they fill the memory. Each takes two bytes."""
+    if path.stat().st_size > 2 * MAX_EXCLUDED_VALUE_COUNT:
+        with path.open("rb") as file:
+            counts = (block.count(b"\n") for block in iter(lambda: file.read(1 << 24), b""))
+            for line_count in itertools.accumulate(counts):
+                check_value_count(line_count)
 
 
 def _unquote_cell(line: str) -> str:

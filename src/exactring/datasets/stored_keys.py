@@ -45,7 +45,7 @@ class StoredKeyColumn(Spec, frozen=True, kw_only=True, omit_defaults=True):
     type: KeyType | None = None
     has_offsets: bool = False  # whether a key's day is another one in UTC than in its time zone
     table_hash: Annotated[str, msgspec.Meta(pattern=r"\A[0-9a-f]{64}\Z")] | None = None
-    has_unfolded_digests: bool = False  # as a table that was converted from format 3 or lower
+    is_converted: bool = False  # from format 3 or lower, so its table also has unfolded keys
     value_sample: bytes = b""  # of the excluded values
     selected_counts: dict[str, Index] = {}  # noqa: RUF012 - records of this dataset, by exclusion
     profile: KeyProfile | None = None

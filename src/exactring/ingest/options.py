@@ -129,6 +129,7 @@ class PrepareOptions:
     # Rebuilds a dataset of a release that copied the vocabularies. It is off because an erased
     # key keeps its embedding row, and a new key gets none (journal/weekly.md).
     keep_vocabularies: bool = False
+    allow_unmatched: Sequence[str] = ()  # columns whose carried exclusions need not be accounted for
 
     def __post_init__(self) -> None:
         _convert_to_lists(self, list(vars(self)))
@@ -149,6 +150,8 @@ class PrepareOptions:
             raise InputError(f"--earliest-year {self.earliest_year} is not 1 to 9900")
         if self.allow_unknown and self.preprocessing is None:
             raise InputError(f"--allow-unknown {self.allow_unknown[0]} needs --preprocessing")
+        if self.allow_unmatched and self.preprocessing is None:
+            raise InputError(f"--allow-unmatched {self.allow_unmatched[0]} needs --preprocessing")
         if self.weight_scale is not None and not 0 < self.weight_scale < math.inf:
             raise InputError(f"--weight-scale {self.weight_scale} must be positive and finite")
         if (self.lifted_exclusions or self.keep_vocabularies) and self.preprocessing is None:

@@ -2,7 +2,7 @@
 
 import json
 
-from exactring.compat.readers.job_loading import collect_value_exclusions
+from exactring.compat.job_loading import collect_value_exclusions
 from exactring.datasets.stored_exclusions import encode_exclusions
 from tests.support.exclusions import write_job_file
 

@@ -25,6 +25,7 @@ from exactring.ingest.keys.changes import Change, KeyComparison, extend_profile
 from exactring.ingest.keys.digest_tables import (
     FIRST_BIT,
     count_values,
+    decode_rows,
     digest_texts,
     find_rows,
     merge_rows,
@@ -44,7 +45,6 @@ from exactring.ingest.keys.plan import (
 )
 from exactring.ingest.keys.ranges import describe_range
 from exactring.ingest.keys.shapes import thin_sample
-from exactring.ingest.keys.digest_tables import decode_rows
 from exactring.ingest.options import PrepareOptions, normalize_name
 from exactring.ingest.plan.read_plan import ReadPlan
 from exactring.system.files import write_durably
@@ -90,6 +90,8 @@ def account_exclusions(
         lift_count=lift_count + bool(options.lifted_exclusions) or UNSET,
         columns=tuple(columns.values()) or UNSET,
     )
+    if carried and carried.are_lifts_applied:
+        exclusions = replace(carried.exclusions, items=exclusions.items, columns=exclusions.columns)
     return Account(
         key_plan,
         {name: columns[name].type or "text" for name in key_plan.key_names},
@@ -105,7 +107,9 @@ def write_exclusions(account: Account, directory: Path) -> None:
     if account.exclusions == StoredExclusions():
         return
     columns = []
-    for column, stored in zip(account.key_plan.columns, account.exclusions.columns or (), strict=True):
+    for column, stored in zip(
+        account.key_plan.columns, account.exclusions.columns or (), strict=True
+    ):
         blocks = merge_rows(column.carried.load_rows(), column.given.load_rows())
         columns.append(replace(stored, table_hash=write_table(directory, blocks)))
     exclusions = replace(account.exclusions, columns=tuple(columns) or UNSET)
@@ -115,7 +119,9 @@ def write_exclusions(account: Account, directory: Path) -> None:
 def copy_dataset_exclusions(carried: CarriedExclusions, directory: Path) -> None:
     """Write the exclusions of a bundle, without those of its job, to its rebuilt dataset."""
     items = list_dataset_items(carried.exclusions)
-    if (exclusions := replace(carried.exclusions, items=items, job_items=UNSET)) != StoredExclusions():
+    if (
+        exclusions := replace(carried.exclusions, items=items, job_items=UNSET)
+    ) != StoredExclusions():
         for column in exclusions.columns or ():
             table = open_table(carried.directory, column.table_hash, directory)
             write_table(directory, split_blocks(table.load_rows()))
@@ -176,7 +182,7 @@ class _ColumnAccount:
         change = self._find_inexact_keys(is_unaccounted)
         if has_carried or (has_new_misses and stored.profile):
             change = change or comparison.find_change()
-        if has_losses and stored.has_unfolded_digests and not stored.profile:
+        if has_losses and stored.is_converted and not stored.profile:
             examples = [item.example for item in total.shapes.values()]
             description = "that lack an excluded one, whose dataset stored no sample of its keys"
             change = change or Change(description, examples, may_be_new_series=True)
@@ -195,10 +201,14 @@ class _ColumnAccount:
             new_profile = extend_profile(earlier, total, comparison.lost_share <= 0.5)
         return replace(
             stored,
-            kind=column.kind if total.counts.get("present") or column.compares_keys else stored.kind,
+            kind=column.kind
+            if total.counts.get("present") or column.compares_keys
+            else stored.kind,
             type=stored.type or self._infer_type(),
             has_offsets=bool(total.counts.get("offset")),
-            value_sample=thin_sample(decode_rows(stored.value_sample + column.given_sample)).tobytes(),
+            value_sample=thin_sample(
+                decode_rows(stored.value_sample + column.given_sample)
+            ).tobytes(),
             selected_counts=dict(sorted(counts.items())),
             profile=new_profile,
         )
@@ -220,7 +230,7 @@ class _ColumnAccount:
         counts = column.stored.selected_counts
         return (stops - starts).sum() < self._summary.carried_value_count or any(
             self._total.selected_counts.get(name, 0) < max(counts.get(name, 0), 1)
-            for name in (names if column.stored.profile else ())
+            for name in (names if column.stored.profile or column.stored.is_converted else ())
         )
 
     def _has_job_misses(self) -> bool:
@@ -249,7 +259,9 @@ class _ColumnAccount:
                     f"the exclusion {name}={item.minimum}.. of --preprocessing still applies; pass "
                     "it to --lift-exclusion if it only held out records for validation"
                 )
-            elif item in column.given_ranges and not total.selected_counts.get(describe_range(item)):
+            elif item in column.given_ranges and not total.selected_counts.get(
+                describe_range(item)
+            ):
                 self._warn(f"the exclusion on column {name!r} matches no record")
         value_indices, rows = self._summary.value_rows.load_rows().view(np.int64).T
         is_missed = np.ones(value_indices.max(initial=-1) + 1, np.bool_)
@@ -264,7 +276,9 @@ class _ColumnAccount:
     def _find_inexact_keys(self, is_unaccounted: bool) -> Change | None:
         """One in ten exact integers ends in 0, and so has fewer digits as a float too."""
         counts = self._total.counts
-        is_amount = any(item.example.partition(".")[2].isdecimal() for item in self._total.shapes.values())
+        is_amount = any(
+            item.example.partition(".")[2].isdecimal() for item in self._total.shapes.values()
+        )
         is_respelled = self.column.ranges or counts.get("float", 0) < counts.get("present", 0)
         for index, item in enumerate(self._files if not is_amount else ()):
             count = item.counts.get("inexact", 0)

@@ -95,7 +95,9 @@ def read_keys(
         keys = pc.replace_substring_regex(keys, r"^0+(\d+)$", r"\1")
     local_days = pa.nulls(len(keys), pa.large_string())
     if key_type != "day" and times.null_count < len(times):
-        local_days, _ = convert_valid_cells(named, list_local_days, convert_to_mask(times.is_valid()))
+        local_days, _ = convert_valid_cells(
+            named, list_local_days, convert_to_mask(times.is_valid())
+        )
     is_missing |= convert_to_mask(keys.is_null()) & ~is_invalid
     days = pc.utf8_slice_codeunits(times, 0, DAY_LENGTH)
     return ColumnKeys(keys, is_missing, is_invalid, times, days, local_days, codes)

@@ -133,11 +133,19 @@ class KeyComparison:
             chance = max(share, 0.1) ** (len(item.sample) // ROW_BYTES)
             is_round = _compute_round_share(item) == 1 and chance < _MAX_CHANCE
             if is_round and 2 * excess > (1 - share) * item.counts["present"]:
-                return Change("that are all round, unlike earlier ones", item.examples["round"], index)
+                return Change(
+                    "that are all round, unlike earlier ones", item.examples["round"], index
+                )
         key_count = min(len(self._profile.current_sample), len(self._total.sample)) // ROW_BYTES
         margin = 2 * max(key_count, 1) ** -0.5  # at least four standard errors
-        if self._is_unaccounted and self._lost and _compute_round_share(self._total) > share + margin:
-            return Change("that are round far more often than before", self._total.examples["round"])
+        if (
+            self._is_unaccounted
+            and self._lost
+            and _compute_round_share(self._total) > share + margin
+        ):
+            return Change(
+                "that are round far more often than before", self._total.examples["round"]
+            )
         return None
 
     def _list_shape_changes(self) -> Iterable[Change]:
@@ -201,7 +209,9 @@ class KeyComparison:
         """A counter passes from 99... to 10..., and soon ends unless it leaves few gaps."""
         size = max(self._sizes[pattern])
         shapes = self._total.shapes.items()
-        digits = [x.max_leading_digits for code, x in shapes if decode_shape(code) == (pattern, size)]
+        digits = [
+            x.max_leading_digits for code, x in shapes if decode_shape(code) == (pattern, size)
+        ]
         first, last, row_count = self._describe_longer_keys(pattern)
         return (
             "9" in pattern

@@ -1,5 +1,6 @@
 """The forms by which a value and a key are compared. They match if they have one in common."""
 
+import itertools
 import re
 from collections.abc import Sequence
 from typing import NamedTuple
@@ -15,7 +16,7 @@ from exactring.ingest.keys.canonical import ColumnKeys, match_date_like, read_ke
 from exactring.ingest.keys.digest_tables import NO_ROWS, Rows, build_rows, digest_texts
 from exactring.ingest.keys.key_folding import list_flag_forms, list_fraction_forms
 from exactring.ingest.keys.shapes import describe_keys, thin_sample
-from exactring.ingest.keys.times import DAY_LENGTH, SECOND_LENGTH, mark_instants
+from exactring.ingest.keys.times import DAY_LENGTH, SECOND_LENGTH, format_time_forms, mark_instants
 from exactring.ingest.sources.chunk import Column, Mask, convert_to_mask, convert_to_numpy
 from exactring.ingest.values.dates import count_period_days, list_date_formats
 from exactring.ingest.values.keys import FRACTION_PATTERN, parse_format_fractions
@@ -68,7 +69,8 @@ def list_key_forms(
     parts = [(keys.keys, indices, False)] * has_unfolded_form
     if has_times := keys.times.null_count < len(indices):
         seconds = pc.utf8_slice_codeunits(keys.times, 0, SECOND_LENGTH)
-        parts += [(item, indices, True) for item in (keys.days, seconds, mark_instants(keys.times))]
+        periods = keys.days, seconds, mark_instants(keys.times)
+        parts += [(format_time_forms(item), indices, True) for item in periods]
         packed = pc.replace_substring(keys.days, "-", "")
         parts += [(x, indices, False) for x in (packed, pc.utf8_slice_codeunits(packed, 0, 6))]
     parts += [(*keys.folded_forms, False), (*list_fraction_forms(keys.keys.fill_null("")), False)]
@@ -98,12 +100,16 @@ def digest_values(
     for start in range(0, len(texts), _BLOCK_VALUE_COUNT):
         block = texts[start : start + _BLOCK_VALUE_COUNT]
         periods = read_periods(reading, block)
-        times = build_text_array(text for item in periods.values() for text in item)
+        times = format_time_forms(build_text_array(itertools.chain(*periods.values())))
         rows.append(build_rows(*[digest_texts(reading.name, times)] * 2, True))
-        indices.append(start + np.repeat([*periods], [*map(len, periods.values())]).astype(np.int64))
+        indices.append(
+            start + np.repeat([*periods], [*map(len, periods.values())]).astype(np.int64)
+        )
         if periods:  # outside a column of dates, a day is also a variant of 20200315
             is_date = reading.kind == "date"
-            block = ["" if i in periods and (is_date or ":" in x) else x for i, x in enumerate(block)]
+            block = [
+                "" if i in periods and (is_date or ":" in x) else x for i, x in enumerate(block)
+            ]
         kind: ColumnKind = "number" if reading.kind == "number" else "text"
         keys = read_keys(reading.build_column(block, is_iso=True), kind, is_strict=True)
         keys = keys.expand_rows()
@@ -142,8 +148,10 @@ def read_periods(reading: ValueReading, texts: Sequence[str]) -> dict[int, list[
             )
         formats = list_date_formats(column.rules, reading.name)
         arrays = column.cells, keys.times, parse_format_fractions(column)
-        for index, text, time, digits in zip(indices, *(x.to_pylist() for x in arrays), strict=True):
-            if time is None:
+        for index, text, time, digits in zip(
+            indices, *(x.to_pylist() for x in arrays), strict=True
+        ):
+            if time is None or time.endswith("infinity"):
                 continue
             if digits or re.search(FRACTION_PATTERN, text):
                 periods[index] = [time if "." in time else f"{time}.0"]

@@ -32,7 +32,7 @@ from exactring.ingest.keys.digest_tables import (
     open_temporary_table,
     sort_rows,
 )
-from exactring.ingest.keys.forms import ValueReading
+from exactring.ingest.keys.forms import ValueReading, ValueRows
 from exactring.ingest.keys.given import GivenExclusions, describe_variants, read_filters
 from exactring.ingest.keys.lifting import collect_rows
 from exactring.ingest.keys.matching import MISSING, ColumnPlan, match_keys, unite_masks
@@ -77,15 +77,9 @@ def select_job_records(directory: Path, column_filter: ColumnFilter) -> JobSelec
             f"an exclusion names column {column_filter.column!r}, but the key columns of "
             f"{directory} are {names}; run `prepare` with --key {column_filter.column}"
         )
-    stored, rules = read_dataset_exclusions(directory), manifest.preprocessing.rules
-    kind = _KINDS[_get_key_type(manifest, name)]
-    given = read_filters(ValueReading(name, kind, rules, FixedNotation(kind)), [column_filter])
+    stored = read_dataset_exclusions(directory)
+    given, (rows, value_indices, sample), items = _read_job_filter(manifest, column_filter)
     _refuse_ambiguous_texts(directory, given, column_filter, stored.get_column(name))
-    is_categorical = any(item.name == name for item in manifest.preprocessing.categorical_columns)
-    rows, value_indices, sample = given.digest_values(is_categorical)
-    items = [*given.ranges, *[StoredExclusion(column=name, kind="missing")] * given.excludes_missing]
-    if given.values:
-        items.append(StoredExclusion(column=name, kind="rows", digests=rows.tobytes()))
     records, parts = SelectedRecords(manifest.record_count), []
     for first_index, part in _match_parts(directory, manifest, name, items):
         records.add_mask(first_index, part.is_selected)
@@ -121,7 +115,9 @@ def select_job_records(directory: Path, column_filter: ColumnFilter) -> JobSelec
     if len(sample) > 0:
         count = records.count * (bool(given.values) and not given.excludes_missing)
         items.append(
-            StoredExclusion(column=name, kind="sample", digests=sample.tobytes(), record_count=count)
+            StoredExclusion(
+                column=name, kind="sample", digests=sample.tobytes(), record_count=count
+            )
         )
     return JobSelection(records, items)
 
@@ -132,9 +128,30 @@ def match_job_items(
     """Yield for each part of a dataset its first index, and which records items select in a job."""
     manifest = read_manifest(directory)
     if name not in (names := [column.name for column in manifest.key_columns]):
-        raise MismatchError(f"no job can have an exclusion on column {name!r}: the keys are {names}")
+        raise MismatchError(
+            f"no job can have an exclusion on column {name!r}: the keys are {names}"
+        )
     for first_index, part in _match_parts(directory, manifest, name, items):
         yield first_index, part.is_selected
+
+
+def list_job_items(manifest: Manifest, column_filter: ColumnFilter) -> list[StoredExclusion]:
+    """Return the part of JobSelection.items that does not depend on the records."""
+    return _read_job_filter(manifest, column_filter)[2]
+
+
+def _read_job_filter(
+    manifest: Manifest, column_filter: ColumnFilter
+) -> tuple[GivenExclusions, ValueRows, list[StoredExclusion]]:
+    name, preprocessing = normalize_name(column_filter.column), manifest.preprocessing
+    kind = _KINDS[_get_key_type(manifest, name)]
+    reading = ValueReading(name, kind, preprocessing.rules, FixedNotation(kind))
+    given = read_filters(reading, [column_filter])
+    values = given.digest_values(any(x.name == name for x in preprocessing.categorical_columns))
+    items = given.ranges + [StoredExclusion(column=name, kind="missing")] * given.excludes_missing
+    if given.values:
+        items.append(StoredExclusion(column=name, kind="rows", digests=values.rows.tobytes()))
+    return given, values, items
 
 
 def _get_key_type(manifest: Manifest, name: str) -> KeyType:
@@ -183,7 +200,10 @@ def _match_parts(
         global_codes=() if name in preprocessing.list_feature_names() else tuple(codes),
     )
     index = [item.name for item in manifest.key_columns].index(name)
-    key_file, starts = KeyFile(directory, manifest, index), range(0, manifest.record_count, _PART_RECORD_COUNT)
+    key_file, starts = (
+        KeyFile(directory, manifest, index),
+        range(0, manifest.record_count, _PART_RECORD_COUNT),
+    )
     excluded = open_excluded_records(directory, manifest) if column.excludes_missing else None
     with LocalEngine() as engine:
         arguments = ((key_file, column, excluded, start) for start in starts)

@@ -105,7 +105,7 @@ def _match_in_utc(column: ColumnPlan, keys: ColumnKeys) -> KeyMatches:
     if column.carried or column.given:
         selected[VALUES] = has_value
         forms = list_key_forms(
-            column.name, keys, column.has_flag_letters, column.stored.has_unfolded_digests
+            column.name, keys, column.has_flag_letters, column.stored.is_converted
         )
         for table, is_given in (column.carried, False), (column.given, True):
             rows, is_found = find_rows(content := table.load_rows(), forms.digests)

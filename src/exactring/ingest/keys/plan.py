@@ -1,5 +1,6 @@
 """The key plan: each key column's type, and the index of the exclusions that every split reads."""
 
+import dataclasses
 from collections.abc import Sequence
 from pathlib import Path
 from typing import NamedTuple
@@ -42,6 +43,7 @@ class CarriedExclusions(NamedTuple):
 
     exclusions: StoredExclusions
     directory: Path  # has their digest tables
+    are_lifts_applied: bool = False  # if so, exclusions also records what they lifted
 
 
 class ColumnSummary(msgspec.Struct, frozen=True, kw_only=True):
@@ -82,6 +84,8 @@ def plan_keys(
     key_names = sorted({*map(normalize_name, options.keys)})
     names = sorted({*key_names, *list_compared_columns(options, carried)})
     exclusions = (carried or _NOTHING).exclusions
+    if carried and carried.are_lifts_applied:
+        options = dataclasses.replace(options, lifted_exclusions=())
     for text in options.lifted_exclusions:
         if normalize_name(text.partition("=")[0]) not in exclusions.list_columns():
             raise _build_lift_error(text, options, exclusions)
@@ -169,7 +173,9 @@ def _list_readings(plan: ReadPlan, stored: StoredKeyColumn) -> dict[str, ValueRe
         notation = plan.get_notation(index).get_selection_notation()
         shapes = *AMBIGUOUS_PATTERNS, *UNAMBIGUOUS_SHAPES
         formats = [notation.find_key_format(name, shape) for shape in shapes]
-        description = repr((kind, name in plan.feature_kinds, formats, notation.find_date_order(name)))
+        description = repr(
+            (kind, name in plan.feature_kinds, formats, notation.find_date_order(name))
+        )
         readings.setdefault(description, ValueReading(name, kind, plan.rules, notation))
     return readings
 

@@ -53,7 +53,9 @@ def list_examples(keys: ColumnKeys, is_example: Mask) -> tuple[str, ...]:
 def profile_keys(column: ColumnPlan, keys: ColumnKeys, row_counts: Int64Array) -> ColumnEvidence:
     """row_counts has the number of included rows of each key."""
     described, is_included = describe_keys(keys), (row_counts > 0) & keys.is_present
-    is_integer = convert_to_mask(pc.and_not(pc.ascii_is_decimal(keys.keys), pc.starts_with(keys.keys, "0")))
+    is_integer = convert_to_mask(
+        pc.and_not(pc.ascii_is_decimal(keys.keys), pc.starts_with(keys.keys, "0"))
+    )
     if column.kind != "date" and column.stored.type != "text" and not is_integer.all():
         is_integer = match_pattern(keys.keys, r"^(?:0|-?[1-9]\d*)$")
     masks: dict[CountName, Mask] = {
@@ -135,7 +137,9 @@ def _list_containing_keys(
         pattern, size = decode_shape(shape)
         width = max_sizes[pattern] if size > max_sizes.get(pattern, size) else 0
         if width or is_new.any():
-            indices = np.flatnonzero((described.shapes == shape) & is_included & (is_new | (width > 0)))
+            indices = np.flatnonzero(
+                (described.shapes == shape) & is_included & (is_new | (width > 0))
+            )
             rows = find_containing_keys(described.forms.take(indices), values, width)
             texts = keys.keys.take(indices[rows[rows >= 0]]).to_pylist()
             pairs = zip(entry_indices[rows >= 0].tolist(), texts, strict=True)

@@ -148,7 +148,9 @@ def _compare_times(keys: ColumnKeys, name: str, end: str) -> Mask:
     """An end includes its whole day, or its whole second unless it has a fraction."""
     if "." in end:
         return _compare_texts(keys.times, {name: end.removesuffix(".0")})
-    times = keys.days if len(end) == DAY_LENGTH else pc.utf8_slice_codeunits(keys.times, 0, len(end))
+    times = (
+        keys.days if len(end) == DAY_LENGTH else pc.utf8_slice_codeunits(keys.times, 0, len(end))
+    )
     return _compare_texts(times, {name: end})
 
 
@@ -158,7 +160,9 @@ def _compare_numbers(texts: pa.Array, ends: dict[str, str]) -> Mask:
     for name, end in ends.items():
         compare, is_tied = _OPERATORS[name], values == float(end)
         mask = compare(values, float(end))
-        mask[is_tied] = [compare(Decimal(x), Decimal(end)) for x in texts.filter(is_tied).to_pylist()]
+        mask[is_tied] = [
+            compare(Decimal(x), Decimal(end)) for x in texts.filter(is_tied).to_pylist()
+        ]
         is_inside &= mask
     return is_inside
 

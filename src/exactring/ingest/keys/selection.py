@@ -74,7 +74,9 @@ def match_included_rows(key_plan: KeyPlan, rules: ValueRules, chunk: Chunk) -> M
 
 def _match_indices(key_plan: KeyPlan, chunk: Chunk) -> Mask:
     start = chunk.first_index
-    return convert_ranges_to_mask(merge_ranges(key_plan.excluded_rows), start, start + chunk.row_count)
+    return convert_ranges_to_mask(
+        merge_ranges(key_plan.excluded_rows), start, start + chunk.row_count
+    )
 
 
 def _match_column(plan: ColumnPlan, rules: ValueRules, chunk: Chunk) -> _MatchedColumn:

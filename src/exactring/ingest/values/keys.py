@@ -14,7 +14,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from exactring.datasets.manifest import ValueRules
+from exactring.datasets.manifest import ColumnKind, ValueRules
 from exactring.ingest.sources.arrow_types import TICKS_PER_SECOND, has_text_type
 from exactring.ingest.sources.chunk import Column, Mask, convert_to_mask, convert_to_numpy
 from exactring.ingest.values.dates import list_date_formats, parse_format_fraction
@@ -61,8 +61,11 @@ class CellKeys(NamedTuple):
         return pc.coalesce(self.numbers, self.texts)
 
 
-def encode_keys(column: Column) -> CellKeys:
-    """Raises CellError for a number like 2.000, unless the column's decimal mark is known."""
+def encode_keys(column: Column, kind: ColumnKind | None = None) -> CellKeys:
+    """Raises CellError for a number like 2.000, unless the column's decimal mark is known.
+
+    kind defaults to that of the column's notation.
+    """
     texts, codes = encode_texts(column)
     numbers = pa.nulls(len(texts), pa.large_string())
     if not column.notation.parse_rules.has_exact_keys:
@@ -75,7 +78,7 @@ def encode_keys(column: Column) -> CellKeys:
         rows[codes] = np.arange(len(codes))
         cells = pc.utf8_trim(column.cells.take(rows), SPACES).cast(pa.large_string())
     # Among categories, $5 and 5% are different keys, and neither is 5.
-    is_text = column.notation.get_kind(column.name) == "text"
+    is_text = (kind := kind or column.notation.get_kind(column.name)) == "text"
     pattern = rf"^[-+]?{_DIGITS}$" if is_text else _AMOUNT
     is_candidate = convert_to_mask(texts.is_valid()) & match_pattern(cells, pattern)
     if is_candidate.any():
@@ -83,7 +86,7 @@ def encode_keys(column: Column) -> CellKeys:
     if not is_candidate.any():
         return CellKeys(texts, numbers, codes)
     cells = pc.if_else(is_candidate, cells, None)
-    numbers, is_point_grouped = _convert_numbers(column, cells, codes, is_text)
+    numbers, is_point_grouped = _convert_numbers(column, cells, codes, kind)
     # The canonical text of 2.000 is 2, which is another number if the point groups thousands.
     is_misleading = is_point_grouped & match_pattern(cells, r"^-?\d+\.000$")
     return CellKeys(pc.if_else(is_misleading, numbers, texts), numbers, codes)
@@ -172,18 +175,18 @@ def _format_large_floats(cells: pa.Array, codes: Int32Array, distinct_count: int
 
 
 def _convert_numbers(
-    column: Column, cells: pa.Array, codes: Int32Array, is_text: bool
+    column: Column, cells: pa.Array, codes: Int32Array, kind: ColumnKind | None
 ) -> tuple[pa.Array, Mask]:
     """Return the exact digits of the distinct cells, and which were read with a decimal comma."""
     bare = remove_decorations(cells)
     # Outside a column of numbers, 007.50 may be a code.
-    is_code = match_pattern(bare, _PADDED) & (column.notation.get_kind(column.name) != "number")
+    is_code = match_pattern(bare, _PADDED) & (kind != "number")
     is_percentage = match_pattern(cells, "%")
     is_number = ~is_code & ~(is_percentage & (column.rules.percent is None))
     has_point, has_comma = (is_number & match_pattern(bare, build_number_pattern(m)) for m in ".,")
     is_ambiguous = is_number & match_pattern(bare, build_ambiguous_pattern(".,"))
     # Among categories, 1,10 is a number only if the file has decimal commas.
-    needs_mark = has_comma & ~has_point & is_text & ~match_pattern(bare, _SEVERAL_GROUPS)
+    needs_mark = has_comma & ~has_point & (kind == "text") & ~match_pattern(bare, _SEVERAL_GROUPS)
     needs_mark |= is_ambiguous
     has_comma &= ~has_point & ~needs_mark
     are_written = needs_mark.any() and has_text_type(column.cells)

@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from exactring.datasets.bitmaps import open_bitmaps
 from exactring.datasets.manifest import MANIFEST_NAME, read_data_summary, read_manifest
 from exactring.datasets.stored_exclusions import (
+    VARIANT_KINDS,
     StoredExclusion,
     StoredExclusions,
     add_job_items,
@@ -44,8 +45,8 @@ def load_job(
 ) -> tuple[Job, JobPaths]:
     """Read the job file. read_warm_start describes the bundle in a directory.
 
-    keep_distinct receives the included keys that resemble excluded ones. moved_dataset is read
-    if data.path no longer has a dataset.
+    keep_distinct receives the included keys that resemble excluded ones, and what each exclusion
+    selected. moved_dataset is read if data.path no longer has a dataset.
     """
     (job_file, paths), numeric_indices = parse_job_file(job_path), None
     if moved_dataset and paths.dataset and not (paths.dataset / MANIFEST_NAME).exists():
@@ -101,15 +102,19 @@ def collect_value_exclusions(
     exclusions = read_dataset_exclusions(dataset)
     sections = parse_job_file(job_path)[0].data.exclusions
     if sections := tuple(section for section in sections if section.column is not None):
-        from exactring.compat.readers.exclusions.key_columns import (
-            build_job_matcher,  # loads PyArrow
-        )
-        from exactring.compat.readers.exclusions.legacy_items import list_released_items
-
         manifest = read_manifest(dataset)
         if is_initial and manifest.format_version > 2:
             sections = tuple(section for section in sections if section.from_step <= 1)
         filters = [_build_filter(section, dataset) for section in sections]
+        # Imported here, so that only jobs with such an exclusion load PyArrow.
+        if manifest.format_version > 3:
+            from exactring.ingest.keys.job_keys import list_job_items
+
+            items = [item for x in filters for item in list_job_items(manifest, x)]
+            return add_job_items(exclusions, [*items, *distinct])
+        from exactring.compat.readers.exclusions.key_columns import build_job_matcher
+        from exactring.compat.readers.exclusions.legacy_items import list_released_items
+
         matchers = (build_job_matcher(manifest, item) for item in filters)
         added = [item for matcher in matchers for item in matcher.list_items()]
         if is_initial and any(key.kind for key in manifest.key_columns):
@@ -166,9 +171,17 @@ def _resolve_column(
             f"an exclusion names column {column_filter.column!r}, but the data is synthetic"
         )
     # Imported here, so that only jobs with such an exclusion load PyArrow.
-    from exactring.compat.readers.exclusions.key_columns import find_matching_records
+    if read_manifest(dataset).format_version > 3:
+        from exactring.ingest.keys.job_keys import select_job_records
 
-    selected = find_matching_records(dataset, column_filter, keep_distinct)
+        selected, items = select_job_records(dataset, column_filter)
+        for item in items:
+            if item.kind in VARIANT_KINDS:
+                keep_distinct(item)
+    else:
+        from exactring.compat.readers.exclusions.key_columns import find_matching_records
+
+        selected = find_matching_records(dataset, column_filter, keep_distinct)
     if selected.bitmap is not None:
         records = selected.describe_bitmap()
         bitmaps[str(records.bitmap_hash)] = selected.bitmap.tobytes()
@@ -181,7 +194,8 @@ def _resolve_column(
 
 
 def _has_exact_keys(dataset: Path | None) -> bool:
-    return dataset is not None and any(key.kind for key in read_manifest(dataset).key_columns)
+    columns = read_manifest(dataset).key_columns if dataset else ()
+    return any(key.kind or key.type for key in columns)
 
 
 def _build_filter(section: ExclusionSection, dataset: Path | None) -> ColumnFilter:

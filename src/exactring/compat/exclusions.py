@@ -1,0 +1,163 @@
+"""The exclusions of a dataset or bundle of any format, in the terms of format 4."""
+
+import dataclasses
+from collections.abc import Iterator, Sequence
+from pathlib import Path
+
+import numpy as np
+import pyarrow as pa
+from msgspec import UNSET
+from msgspec.structs import replace
+
+from exactring.compat.readers.encoding import get_reading_rules
+from exactring.compat.readers.exclusions.local_days import DAY_READING, TIME_READING
+from exactring.compat.readers.fitting.reuse import StoredFeatures
+from exactring.datasets.bundle_files import is_bundle
+from exactring.datasets.manifest import Manifest, ValueRules, read_manifest
+from exactring.datasets.stored_exclusions import (
+    StoredExclusion,
+    StoredExclusions,
+    read_bundle_exclusions,
+    read_dataset_exclusions,
+    subtract_items,
+)
+from exactring.datasets.stored_keys import StoredKeyColumn
+from exactring.datasets.stored_notation import StoredNotation
+from exactring.errors import InputError
+from exactring.ingest.keys.digest_tables import (
+    NO_ROWS,
+    VALUE_BITS,
+    Rows,
+    build_rows,
+    decode_rows,
+    find_rows,
+    open_temporary_table,
+    sort_rows,
+    split_blocks,
+    write_table,
+)
+from exactring.ingest.keys.forms import ValueReading
+from exactring.ingest.keys.lifting import collect_rows
+from exactring.ingest.keys.plan import CarriedExclusions
+from exactring.ingest.keys.ranges import get_range_kind, read_range
+from exactring.ingest.options import PrepareOptions
+from exactring.ingest.values.notation import FixedNotation
+from exactring.object_store import parse_path
+
+_BUNDLE_SUBDIRECTORY = "preprocessing"
+
+
+def read_carried_exclusions(options: PrepareOptions, work_directory: Path) -> CarriedExclusions:
+    """Return those of options.preprocessing. Converted tables are written to work_directory."""
+    assert options.preprocessing is not None
+    directory = path = parse_path(options.preprocessing)
+    if (path / _BUNDLE_SUBDIRECTORY).is_dir():
+        directory = path / _BUNDLE_SUBDIRECTORY
+    if (manifest := read_manifest(directory)).format_version > 3:
+        if directory.name == _BUNDLE_SUBDIRECTORY and is_bundle(directory.parent):
+            return CarriedExclusions(read_bundle_exclusions(directory.parent), directory)
+        return CarriedExclusions(read_dataset_exclusions(directory), directory)
+    features = StoredFeatures(path)
+    rules = get_reading_rules(features.preprocessing, manifest.format_version, features.notation)
+    stored = features.list_exclusions(options, rules, reader_version=4)
+    columns = tuple(
+        _convert_column(name, stored.items, manifest, features.notation, work_directory)
+        for name in sorted(stored.list_columns())
+    )
+    kept = (item for item in stored.items if item.kind in ("range", "missing", "distinct"))
+    texts = [replace(item, kind="distinct") for item in stored.items if item.kind == "text"]
+    items = tuple(map(_convert_range, subtract_items(kept, texts)))
+    converted = replace(stored, items=items, columns=columns or UNSET)
+    return CarriedExclusions(converted, work_directory, are_lifts_applied=True)
+
+
+def find_dropped_column(
+    parent: StoredExclusions, parent_directory: Path, child: StoredExclusions, child_directory: Path
+) -> str | None:
+    """Return a column with an exclusion in parent that child, of format 4, neither has nor lifts.
+
+    The directories have their digest tables.
+    """
+    if child.lift_count and child.lift_count <= (parent.lift_count or 0):
+        child = replace(child, lifted_columns=(), lifted_items=UNSET)  # the parent's are newer
+    kept = [*child.items, *(child.lifted_items or ())]
+    for name in sorted(parent.list_columns() - {*child.lifted_columns}):
+        items = subtract_items((item for item in parent.items if item.column == name), kept)
+        others = (item for item in items if item.kind in ("range", "missing", "number"))
+        if subtract_items(map(_convert_range, others), kept):
+            return name
+        hashes = [item.get_column(name).table_hash for item in (parent, child)]
+        hashes[0] = None if hashes[0] == hashes[1] else hashes[0]
+        with (
+            open_temporary_table(parent_directory, hashes[0]) as parent_table,
+            open_temporary_table(child_directory, hashes[1]) as child_table,
+        ):
+            tables = child_table, collect_rows(kept, name, "rows")
+            blocks = *split_blocks(parent_table), *(collect_rows(items, name, x) for x in ("rows", "date"))
+            # A table has an earlier format's key 007 only as the value of the form 7.
+            values = _subtract_forms(collect_rows(items, name, "text"), tables)[:, 0] & VALUE_BITS
+            for table in tables if len(values) > 0 else ():
+                values = np.setdiff1d(values, table[:, 1] & VALUE_BITS)
+            if len(values) > 0 or any(len(_subtract_forms(block, tables)) for block in blocks):
+                return name
+    return None
+
+
+def _subtract_forms(rows: Rows, tables: Sequence[Rows]) -> Rows:
+    for table in tables:
+        rows = rows[~find_rows(table, rows)[1]]
+    return rows
+
+
+def _convert_range(item: StoredExclusion) -> StoredExclusion:
+    if item.kind != "range":
+        return item
+    reading = ValueReading(item.column, "text", ValueRules(canonical_form=2), FixedNotation("text"))
+    try:
+        return read_range(reading, item.minimum, item.maximum)
+    except InputError as error:
+        raise InputError(
+            f"{error}. An earlier release compared this range as text; pass it to "
+            "--lift-exclusion, and the corrected one to --exclude-range"
+        ) from error
+
+
+def _convert_column(
+    name: str,
+    items: Sequence[StoredExclusion],
+    manifest: Manifest,
+    notation: StoredNotation,
+    directory: Path,
+) -> StoredKeyColumn:
+    items = [item for item in items if item.column == name]
+    if count := len(collect_rows(items, name, "number")):
+        raise InputError(
+            f"an earlier release stored {-(-count // 2)} excluded values of column {name!r} as "
+            f"floats, which identify no key; pass each once as --lift-exclusion {name}=VALUE and "
+            f"--exclude-value {name}=VALUE, or --lift-exclusion {name} with all of its exclusions"
+        )
+    texts, folded = collect_rows(items, name, "text"), collect_rows(items, name, "folded")
+    values = np.vstack([texts, collect_rows(items, name, "date")])
+    # Each has the first word of a folded form's digest, and that of a further value's.
+    shared = collect_rows(items, name, "shared")
+    indices, is_found = find_rows(folded, shared, np.uint64(0))
+    rows = sort_rows(
+        build_rows(values, values, True),
+        build_rows(folded, np.zeros_like(folded), False),
+        build_rows(folded[indices[is_found]], shared[is_found, ::-1], False),
+    )
+    reading = (notation.exclusion_readings or {}).get(name)
+    key_kinds = (item.kind or None for item in manifest.key_columns if item.name == name)
+    kind = reading.kind if reading else next(key_kinds, None)
+    if len(texts) > 0 and (kind is None or any(item.kind == "released" for item in items)):
+        kind = "text"  # a date like 15/03/2020 was stored as it is written
+    readings = (notation.cell_readings or {}).get(name, ())
+    has_days = kind == "date" and DAY_READING in readings and TIME_READING not in readings
+    has_key_range = any(x.kind == "range" and get_range_kind(_convert_range(x)) != "date" for x in items)
+    return StoredKeyColumn(
+        name=name,
+        kind=kind,
+        type="day" if has_days else None,
+        table_hash=write_table(directory, [rows]),
+        is_converted=len(rows) > 0 or has_key_range,
+    )
