@@ -1,15 +1,13 @@
 """The exclusions of a dataset or bundle of any format, in the terms of format 4."""
 
-import dataclasses
-from collections.abc import Iterator, Sequence
+from collections.abc import Sequence
 from pathlib import Path
 
 import numpy as np
-import pyarrow as pa
 from msgspec import UNSET
 from msgspec.structs import replace
 
-from exactring.compat.readers.encoding import get_reading_rules
+from exactring.ingest.encode.encoder import get_reading_rules
 from exactring.compat.readers.exclusions.local_days import DAY_READING, TIME_READING
 from exactring.compat.readers.fitting.reuse import StoredFeatures
 from exactring.datasets.bundle_files import is_bundle
@@ -25,11 +23,9 @@ from exactring.datasets.stored_keys import StoredKeyColumn
 from exactring.datasets.stored_notation import StoredNotation
 from exactring.errors import InputError
 from exactring.ingest.keys.digest_tables import (
-    NO_ROWS,
     VALUE_BITS,
     Rows,
     build_rows,
-    decode_rows,
     find_rows,
     open_temporary_table,
     sort_rows,
@@ -93,7 +89,10 @@ def find_dropped_column(
             open_temporary_table(child_directory, hashes[1]) as child_table,
         ):
             tables = child_table, collect_rows(kept, name, "rows")
-            blocks = *split_blocks(parent_table), *(collect_rows(items, name, x) for x in ("rows", "date"))
+            blocks = (
+                *split_blocks(parent_table),
+                *(collect_rows(items, name, x) for x in ("rows", "date")),
+            )
             # A table has an earlier format's key 007 only as the value of the form 7.
             values = _subtract_forms(collect_rows(items, name, "text"), tables)[:, 0] & VALUE_BITS
             for table in tables if len(values) > 0 else ():
@@ -153,7 +152,9 @@ def _convert_column(
         kind = "text"  # a date like 15/03/2020 was stored as it is written
     readings = (notation.cell_readings or {}).get(name, ())
     has_days = kind == "date" and DAY_READING in readings and TIME_READING not in readings
-    has_key_range = any(x.kind == "range" and get_range_kind(_convert_range(x)) != "date" for x in items)
+    has_key_range = any(
+        x.kind == "range" and get_range_kind(_convert_range(x)) != "date" for x in items
+    )
     return StoredKeyColumn(
         name=name,
         kind=kind,

@@ -34,8 +34,8 @@ MAX_RELEASED_DIGEST_COUNT = (
 # "folded" has the folded form of each text that differs from it, "shared" an entry for each further
 # text with such a form (half of each of the two digests), and "distinct" the included keys.
 # "released" has the texts of reader versions 1 to 3 that no later exclusion has repeated.
-# Format 4 has only "missing", "range" and "distinct", and for the values of a job "rows" of a digest
-# table and their "sample".
+# Format 4 has only "missing", "range" and "distinct", and for the values of a job "rows" of a
+# digest table and their "sample".
 ExclusionKind = Literal[
     "text",
     "number",

@@ -129,7 +129,9 @@ class PrepareOptions:
     # Rebuilds a dataset of a release that copied the vocabularies. It is off because an erased
     # key keeps its embedding row, and a new key gets none (journal/weekly.md).
     keep_vocabularies: bool = False
-    allow_unmatched: Sequence[str] = ()  # columns whose carried exclusions need not be accounted for
+    allow_unmatched: Sequence[
+        str
+    ] = ()  # columns whose carried exclusions need not be accounted for
 
     def __post_init__(self) -> None:
         _convert_to_lists(self, list(vars(self)))

@@ -23,7 +23,6 @@ from exactring.datasets.stored_keys import ExclusionCount, KeyProfile, StoredKey
 from exactring.errors import InputError
 from exactring.ingest.keys.changes import Change, KeyComparison, extend_profile
 from exactring.ingest.keys.digest_tables import (
-    FIRST_BIT,
     count_values,
     decode_rows,
     digest_texts,
@@ -292,10 +291,11 @@ class _ColumnAccount:
 
     def _report_change(self, change: Change) -> None:
         name, index = self.column.name, change.file_index
+        location = "" if index is None else f"{self._plan.sources[index].name}: "
         message = (
-            f"{'' if index is None else f'{self._plan.sources[index].name}: '}column "
-            f"{self._plan.spellings.get(name, name)!r} has keys like {format_examples(change.examples)} "
-            f"{change.description}. If they are earlier keys in another form, excluded records return"
+            f"{location}column {self._plan.spellings.get(name, name)!r} has keys like "
+            f"{format_examples(change.examples)} {change.description}. If they are earlier keys "
+            "in another form, excluded records return"
         )
         if not self._is_allowed:
             raise InputError(
@@ -308,6 +308,7 @@ class _ColumnAccount:
         pairs = zip(self._plan.sources, self._files, strict=True)
         if names := [source.name for source, item in pairs if comparison.has_only_new_keys(item)]:
             self._warn(
-                f"column {self.column.name!r}: no earlier key was found in {format_examples(names)}. "
-                "Those records count as new; if they only have new keys, excluded ones return"
+                f"column {self.column.name!r}: no earlier key was found in "
+                f"{format_examples(names)}. Those records count as new; if they are earlier ones "
+                "with replaced keys, no exclusion applies to them"
             )

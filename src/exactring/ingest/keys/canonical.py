@@ -1,7 +1,7 @@
 """The one function that turns a cell, an option's value and a job's value into a key."""
 
 from collections.abc import Callable
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 from functools import cached_property, partial
 
 import numpy as np

@@ -27,7 +27,8 @@ def extend_profile(profile: KeyProfile, total: ColumnEvidence, is_snapshot: bool
     """is_snapshot says that the input of total repeats most of the current keys of profile."""
     shapes = {(item.pattern, item.size): item.max_leading_digits for item in profile.shapes}
     for code, item in total.shapes.items():
-        shapes[shape] = max(shapes.get(shape := decode_shape(code), 0), item.max_leading_digits)
+        shape = decode_shape(code)
+        shapes[shape] = max(shapes.get(shape, 0), item.max_leading_digits)
     samples = profile.sample, b"" if is_snapshot else profile.current_sample
     sample, current = (thin_sample(decode_rows(x + total.sample)).tobytes() for x in samples)
     return KeyProfile(
@@ -195,7 +196,7 @@ class KeyComparison:
         return shapes
 
     def _describe_longer_keys(self, pattern: str) -> tuple[int, int, int]:
-        """Return 100 times the bounds of the numbers with more digits than before, and their rows."""
+        """Return 100 times the bounds of the numbers with more digits, and their row count."""
         size = max(self._sizes[pattern])
         shapes = [(*decode_shape(shape), item) for shape, item in self._total.shapes.items()]
         longer = [(10**count, x) for other, count, x in shapes if other == pattern and count > size]

@@ -149,7 +149,7 @@ def merge_rows(table: Rows, added: Rows, removed: Rows = NO_ROWS) -> Iterator[Ro
 
 
 def write_table(directory: Path, blocks: Iterable[Rows | bytes]) -> str | None:
-    """Write the blocks to a file that is named by the returned hash, or no file if all are empty."""
+    """Write the blocks to a file named by the returned hash, or no file if all are empty."""
     create_directory(directory)
     digest, path = hashlib.sha256(), directory / f".exclusions-{secrets.token_hex(4)}.tmp"
     try:

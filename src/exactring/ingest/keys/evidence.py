@@ -1,9 +1,7 @@
 """What a scan learns about the key columns. It merges associatively, in the order of the rows."""
 
-import functools
 import itertools
 import operator
-from collections import Counter
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from typing import Literal, NamedTuple, TypeVar
 
@@ -17,7 +15,8 @@ from exactring.ingest.keys.shapes import thin_sample
 from exactring.job.arrays import Int64Array
 
 MAX_AFFIX_COUNT = 64  # one more shows that the keys are free text
-_Key, _Value = TypeVar("_Key"), TypeVar("_Value")
+_Key = TypeVar("_Key")
+_Value = TypeVar("_Value")
 
 # Of the included rows: those with a key, and those whose key is no plain integer, has a time, has
 # another day in UTC, is round, is a large float, or is a float that stands for several integers.
@@ -89,7 +88,7 @@ def merge_evidence(earlier: KeyEvidence, later: KeyEvidence) -> KeyEvidence:
 
 
 def list_retained_records(evidence: Sequence[KeyEvidence]) -> dict[str, int]:
-    """Return by column the first record that a rebuild includes although an exclusion selects it."""
+    """Return by column the first included record of a rebuild that an exclusion selects."""
     columns = (pair for item in reversed(evidence) for pair in item.columns.items())
     return {name: item.retained_index for name, item in columns if item.retained_index is not None}
 

@@ -101,7 +101,8 @@ def digest_values(
         block = texts[start : start + _BLOCK_VALUE_COUNT]
         periods = read_periods(reading, block)
         times = format_time_forms(build_text_array(itertools.chain(*periods.values())))
-        rows.append(build_rows(*[digest_texts(reading.name, times)] * 2, True))
+        digests = digest_texts(reading.name, times)
+        rows.append(build_rows(digests, digests, True))
         indices.append(
             start + np.repeat([*periods], [*map(len, periods.values())]).astype(np.int64)
         )
@@ -144,7 +145,7 @@ def read_periods(reading: ValueReading, texts: Sequence[str]) -> dict[int, list[
         for text in column.cells.filter(is_refused)[:1].to_pylist():
             raise InputError(
                 f"the exclusion on column {reading.name!r} has {text!r}, which is not a valid "
-                "date, or is ambiguous about day and month; write it as an ISO date, like 2020-01-31"
+                "date, or is ambiguous about day and month; write an ISO date, like 2020-01-31"
             )
         formats = list_date_formats(column.rules, reading.name)
         arrays = column.cells, keys.times, parse_format_fractions(column)

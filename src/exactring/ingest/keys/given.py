@@ -6,7 +6,6 @@ from typing import NamedTuple
 import numpy as np
 
 from exactring.datasets.stored_exclusions import StoredExclusion
-from exactring.errors import InputError
 from exactring.ingest.keys.forms import ValueReading, ValueRows, digest_values
 from exactring.ingest.keys.ranges import describe_range, get_range_kind, read_filter
 from exactring.ingest.keys.shapes import thin_sample
@@ -35,8 +34,8 @@ class GivenExclusions(NamedTuple):
         """Return a value or range that means other keys in the reading of other."""
 
         def has_difference(texts: list[str]) -> bool:
-            tables = (digest_values(item.reading, texts).rows for item in (self, other))
-            return not np.array_equal(*tables)
+            own, others = (digest_values(item.reading, texts).rows for item in (self, other))
+            return not np.array_equal(own, others)
 
         texts = [text for text in self.values if not text.isalnum()]
         if not has_difference(texts):

@@ -22,7 +22,7 @@ from exactring.datasets.stored_exclusions import StoredExclusion, read_dataset_e
 from exactring.datasets.stored_keys import StoredKeyColumn
 from exactring.datasets.stored_notation import copy_date_rules
 from exactring.datasets.stored_schema import read_schema
-from exactring.engines.engine import LocalEngine, load_shared
+from exactring.engines.engine import LocalEngine
 from exactring.errors import InputError, MismatchError
 from exactring.ingest.keys.canonical import parse_key_lines
 from exactring.ingest.keys.digest_tables import (
@@ -36,12 +36,11 @@ from exactring.ingest.keys.forms import ValueReading, ValueRows
 from exactring.ingest.keys.given import GivenExclusions, describe_variants, read_filters
 from exactring.ingest.keys.lifting import collect_rows
 from exactring.ingest.keys.matching import MISSING, ColumnPlan, match_keys, unite_masks
-from exactring.ingest.keys.ranges import get_range_kind
 from exactring.ingest.keys.selected_records import SelectedRecords
 from exactring.ingest.options import ColumnFilter, normalize_name
 from exactring.ingest.sources.chunk import Column, Mask
 from exactring.ingest.values.keys import list_global_codes
-from exactring.ingest.values.notation import FixedNotation, NumberFormat
+from exactring.ingest.values.notation import FixedNotation
 from exactring.job.arrays import Int64Array
 from exactring.numerics.sampling.excluded_records import ExcludedRecords
 

@@ -193,9 +193,9 @@ def _plan_column(
     try:
         for text in options.lifted_exclusions:
             column, equals_sign, value = text.partition("=")
-            if equals_sign and normalize_name(column) == name:
-                if not any(kept.lift_text(item, value.strip()) for item in readings.values()):
-                    raise _build_lift_error(text, options, carried.exclusions)
+            results = (kept.lift_text(item, value.strip()) for item in readings.values())
+            if equals_sign and normalize_name(column) == name and not any(results):
+                raise _build_lift_error(text, options, carried.exclusions)
         given, *others = read_given_exclusions(plan, options, stored)
         is_categorical = plan.feature_kinds.get(name) == "text"
         rows, value_indices, sample = given.digest_values(is_categorical)

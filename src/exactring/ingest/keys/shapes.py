@@ -62,7 +62,7 @@ def _describe_texts(offsets: Int64Array, content: Bytes, entries: Rows, fields: 
         text_hash = affix_hash = number = np.uint64(0)
         pattern = run_count = digit_count = leading_digits = last_symbol = 0
         for index in range(start, stop):
-            symbol = byte = np.int64(content[index])
+            symbol = byte = int(content[index])
             text_hash = (text_hash ^ np.uint64(byte)) * factor
             if _ZERO <= byte <= _NINE:
                 symbol, number = _NINE, number * np.uint64(10) + np.uint64(byte - _ZERO)
@@ -94,7 +94,9 @@ def describe_keys(keys: ColumnKeys) -> KeyDescriptions:
         forms = forms.take(order[np.searchsorted(owners[order], np.arange(count))])
     entries, fields = np.empty((count, 2), np.uint64), np.empty((5, count), np.int64)
     _describe_texts(*get_text_buffers(forms), entries, fields)
-    return KeyDescriptions(forms, entries, *fields[:4], fields[4] != 0)
+    return KeyDescriptions(
+        forms, entries, fields[0], fields[1], fields[2], fields[3], fields[4] > 0
+    )
 
 
 def decode_shape(shape: int) -> tuple[str, int]:
