@@ -7,7 +7,6 @@ import numpy as np
 from msgspec import UNSET
 from msgspec.structs import replace
 
-from exactring.ingest.encode.encoder import get_reading_rules
 from exactring.compat.readers.exclusions.local_days import DAY_READING, TIME_READING
 from exactring.compat.readers.fitting.reuse import StoredFeatures
 from exactring.datasets.bundle_files import is_bundle
@@ -22,6 +21,7 @@ from exactring.datasets.stored_exclusions import (
 from exactring.datasets.stored_keys import StoredKeyColumn
 from exactring.datasets.stored_notation import StoredNotation
 from exactring.errors import InputError
+from exactring.ingest.encode.encoder import get_reading_rules
 from exactring.ingest.keys.digest_tables import (
     VALUE_BITS,
     Rows,

@@ -99,7 +99,7 @@ def _refuse_cells(column: _MatchedColumn, is_checked: Mask) -> None:
             cells.refuse_rows(
                 (is_misordered & ~unite_masks(keys, others))[keys.codes] & is_checked,
                 f"which is in the excluded range {name} only by its spelling, unlike any earlier "
-                "key. Exclude it as a value, or pass the range to --lift-exclusion and give it again",
+                "key. Exclude it as a value, or lift the range and give it again",
             )
 
 
