@@ -40,7 +40,7 @@ def write_bundle_preprocessing(dataset, *sections):
     path, distinct, bundle = write_job_file(dataset, *sections), [], dataset.with_suffix(".bundle")
     job, paths = load_job(path, keep_distinct=distinct.append)
     ignore = shutil.ignore_patterns(
-        "*.bin", "keys-*", "lineage.json", "exclusions.json", "checksums.json"
+        "records*.bin", "index.bin", "keys-*", "lineage.json", "exclusions.json", "checksums.json"
     )
     shutil.copytree(dataset, bundle / "preprocessing", ignore=ignore)
     exclusions = collect_value_exclusions(path, dataset, distinct)

@@ -64,14 +64,6 @@ class ExclusionCount(Spec, frozen=True, kw_only=True):
     record_counts: tuple[Index, ...]  # by input file
 
 
-class _Exclusions(msgspec.Struct):
-    columns: tuple[StoredKeyColumn, ...] = ()
-
-
-class _Lineage(msgspec.Struct):
-    exclusions: _Exclusions | None = None
-
-
 def check_value_count(value_count: int) -> None:
     if value_count > MAX_EXCLUDED_VALUE_COUNT:
         raise InputError(
@@ -79,14 +71,3 @@ def check_value_count(value_count: int) -> None:
             f"the limit is {MAX_EXCLUDED_VALUE_COUNT}. Delete those rows from the input, and pass "
             "--lift-exclusion COLUMN"
         )
-
-
-def get_table_name(table_hash: str) -> str:
-    return f"exclusions-{table_hash}.bin"
-
-
-def list_exclusion_files(lineage: bytes) -> dict[str, str]:
-    """Return the SHA-256 of each digest table that a bundle's lineage names, by file name."""
-    exclusions = msgspec.json.decode(lineage or b"{}", type=_Lineage).exclusions
-    hashes = (column.table_hash for column in (exclusions.columns if exclusions else ()))
-    return {get_table_name(item): item for item in hashes if item}

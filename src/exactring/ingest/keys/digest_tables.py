@@ -17,8 +17,9 @@ import numpy as np
 import pyarrow as pa
 from numpy.typing import NDArray
 
+from exactring.datasets.record_set_files import get_exclusion_list_name
 from exactring.datasets.regular_files import open_regular_file
-from exactring.datasets.stored_keys import ROW_BYTES, get_table_name
+from exactring.datasets.stored_keys import ROW_BYTES
 from exactring.engines.engine import load_shared
 from exactring.errors import InputError
 from exactring.ingest.keys.key_hashes import hash_keys
@@ -160,7 +161,7 @@ def write_table(directory: Path, blocks: Iterable[Rows | bytes]) -> str | None:
             if file.tell() == 0:
                 return None
             sync_file(file)
-        path.replace(directory / get_table_name(digest.hexdigest()))
+        path.replace(directory / get_exclusion_list_name(digest.hexdigest()))
     finally:
         path.unlink(missing_ok=True)
     return digest.hexdigest()
@@ -168,14 +169,14 @@ def write_table(directory: Path, blocks: Iterable[Rows | bytes]) -> str | None:
 
 def store_table(directory: Path, blocks: Iterable[Rows | bytes]) -> DigestTable:
     table_hash = write_table(directory, blocks)
-    return DigestTable(str(directory / get_table_name(table_hash)) if table_hash else "")
+    return DigestTable(str(directory / get_exclusion_list_name(table_hash)) if table_hash else "")
 
 
 def open_table(directory: Path, table_hash: str | None, work_directory: Path) -> DigestTable:
     """Verify a stored table. One in an object store is downloaded to work_directory."""
     if table_hash is None:
         return DigestTable()
-    path = directory / (name := get_table_name(table_hash))
+    path = directory / (name := get_exclusion_list_name(table_hash))
     advice = "restore it from a copy of the dataset or bundle"
     try:
         file, byte_count = open_regular_file(path)
