@@ -27,7 +27,7 @@ from exactring.job.arrays import Int32Array, Int64Array
 
 NUMBER_PATTERN = r"^[-+]?(?:\d+(?:\.\d+)?(?:[eE][-+]?\d{1,3})?|(?i:inf|infinity))$"
 MISSING_PREFIX = "\t"  # of a --missing-value in a key file; no key has a tab
-_DATE_LIKE = f"^(?:{build_date_like_pattern(4)})$"
+_DATE_LIKE = f"^(?:{build_date_like_pattern()})$"
 _CANONICAL_DATE = r"^(?:\d{4}-\d\d-\d\d(?: \d\d:\d\d:\d\d(?:\.\d+)?)?|-?infinity)$"
 _PLAIN = r"^(?:\d+|[A-Za-z]+\d+)$"  # its own key in every notation
 
