@@ -8,7 +8,7 @@ import numpy as np
 import pyarrow as pa
 import pytest
 
-from exactring.compat.readers.encoding import InputEncoder
+from exactring.compat.dispatch import open_input_encoder
 from exactring.datasets.stored_notation import read_notation
 from exactring.engines.parallel import OrderedPool
 from exactring.errors import InputError
@@ -107,7 +107,7 @@ def test_shortcut_equals_the_reader(preparer, format_version, options):
     )
     generator, shortcut_count = random.Random(format_version), 0
     with OrderedPool(1) as pool:
-        encoder = InputEncoder(preparer.output, None, pool)
+        encoder = open_input_encoder(preparer.output, None, pool)
         for _ in range(400):
             row = draw_row(generator)
             shortcut_count += parser.parse_input(row) is not None

@@ -246,9 +246,9 @@ def _read_stored_label(preprocessing: Path | None) -> str:
     if preprocessing is None:
         raise InputError("pass --label COLUMN, or --preprocessing DIR")
     with shorten_imports():
-        from exactring.compat.dispatch import read_stored_label
+        from exactring.ingest.parent_files import ParentFiles
 
-    return read_stored_label(parse_path(preprocessing))
+    return ParentFiles(parse_path(preprocessing)).preprocessing.label
 
 
 def _parse_row_range(text: str) -> tuple[int, int]:

@@ -1,18 +1,30 @@
 """Choosing the reader: by the options for a new dataset, and by the stored format for new rows."""
 
+import dataclasses
 import os
 from collections.abc import Callable
 from pathlib import Path
 
-from exactring.compat.readers import prepare as frozen_prepare
-from exactring.compat.readers.encoding import InputEncoder
-from exactring.compat.readers.fitting.reuse import StoredFeatures
+from exactring.compat.readers.schema_conversion import convert_notation
+from exactring.datasets.manifest import Manifest, read_manifest
 from exactring.datasets.stored_lineage import CellHashes
+from exactring.datasets.stored_notation import read_notation
+from exactring.datasets.stored_schema import StoredSchema, read_schema
+from exactring.engines.engine import LocalEngine
 from exactring.engines.parallel import OrderedPool
-from exactring.ingest.options import Dialect, PrepareOptions
+from exactring.errors import InputError
+from exactring.ingest import prepare
+from exactring.ingest.encode.new_rows import InputEncoder
+from exactring.ingest.fit.vocabularies.stored import StoredVocabularies
+from exactring.ingest.options import Dialect, PrepareOptions, resolve_dialect
 from exactring.ingest.original import OriginalDataset
-from exactring.ingest.prepare import PrepareResult
+from exactring.ingest.parent import ParentPackage
+from exactring.ingest.parent_files import ParentFiles
 from exactring.ingest.sources.listing import Inputs
+from exactring.object_store import parse_path
+
+# The frozen readers are imported only where they are used, which saves other commands the time.
+_LAST_FROZEN_READER_VERSION, _LAST_FROZEN_FORMAT_VERSION = 4, 3
 
 
 def prepare_dataset(
@@ -23,20 +35,64 @@ def prepare_dataset(
     worker_count: int | None = None,
     original: OriginalDataset | None = None,
     check_cell_hashes: Callable[[list[CellHashes]], None] = lambda _: None,
-) -> PrepareResult:
+) -> prepare.PrepareResult:
     """Encode inputs with the reader that dialect and options.format_version select."""
-    return frozen_prepare.prepare_dataset(
-        inputs, output_directory, options, dialect, worker_count, original, check_cell_hashes
+    dialect = _choose_reader(resolve_dialect(dialect, options), options.format_version)
+    if dialect.reader_version <= _LAST_FROZEN_READER_VERSION:
+        from exactring.compat.readers import prepare as frozen_prepare
+
+        return frozen_prepare.prepare_dataset(
+            inputs, output_directory, options, dialect, worker_count, original, check_cell_hashes
+        )
+    parent = open_parent(parse_path(options.preprocessing)) if options.preprocessing else None
+    with LocalEngine(worker_count) as engine:
+        output = parse_path(output_directory)
+        return prepare.prepare_dataset(inputs, output, options, dialect, engine, parent)
+
+
+def open_parent(directory: Path) -> ParentPackage:
+    """Return the dataset or bundle in directory as the parent of a dataset of format 4."""
+    from exactring.compat.exclusions import read_carried_exclusions
+
+    files = ParentFiles(directory)
+    stored = files.directory, files.manifest
+    return ParentPackage(
+        files, read_any_schema(*stored), open_vocabularies(*stored), read_carried_exclusions
     )
 
 
 def open_input_encoder(
     directory: Path, dataset_hash: str | None, pool: OrderedPool
 ) -> InputEncoder:
-    """Return the encoder of new rows for the preprocessing files in directory."""
-    return InputEncoder(directory, dataset_hash, pool)
+    """Return the encoder of new rows for the package in directory."""
+    manifest = read_manifest(directory, dataset_hash)
+    schema = read_any_schema(directory, manifest)
+    if manifest.format_version > _LAST_FROZEN_FORMAT_VERSION:
+        return InputEncoder(directory, manifest, schema, pool)
+    from exactring.compat.readers.encoding import FrozenInputEncoder
+
+    return FrozenInputEncoder(directory, manifest, schema, pool)
 
 
-def read_stored_label(directory: Path) -> str:
-    """Return the label column of the dataset or bundle in directory."""
-    return StoredFeatures(directory).preprocessing.label
+def read_any_schema(directory: Path, manifest: Manifest) -> StoredSchema:
+    if manifest.format_version > _LAST_FROZEN_FORMAT_VERSION:
+        return read_schema(directory)
+    return convert_notation(read_notation(directory), manifest)
+
+
+def open_vocabularies(directory: Path, manifest: Manifest) -> StoredVocabularies:
+    columns = manifest.preprocessing.categorical_columns
+    return StoredVocabularies(directory, columns, are_hashed=manifest.format_version > 1)
+
+
+def _choose_reader(dialect: Dialect, format_version: int | None) -> Dialect:
+    """An earlier format implies a frozen reader, and the reverse."""
+    if format_version is not None and format_version <= _LAST_FROZEN_FORMAT_VERSION:
+        version = min(dialect.reader_version, _LAST_FROZEN_READER_VERSION)
+        return dataclasses.replace(dialect, reader_version=version)
+    if format_version is not None and dialect.reader_version <= _LAST_FROZEN_READER_VERSION:
+        raise InputError(
+            f"--reader-version {dialect.reader_version} cannot write "
+            f"--format-version {format_version}"
+        )
+    return dialect

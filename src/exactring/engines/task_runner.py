@@ -81,7 +81,7 @@ class TaskRunner:
 
         A checkpoint's result is decoded by the return annotation, and used if it is_intact.
         """
-        stage_hash = hash_value((function.__name__, stage_identity))
+        stage_hash = hash_value((self._checkpoint.fingerprint, function.__name__, stage_identity))
         keys = [hash_value((stage_hash, task.identity)) for task in tasks]
         for key in self._stored.keys() & keys:
             result = decode_value(self._stored.pop(key), typing.get_type_hints(function)["return"])

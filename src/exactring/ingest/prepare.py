@@ -1,10 +1,45 @@
-"""From raw tables to an immutable dataset whose hash depends only on rows and options."""
+"""From raw tables to an immutable dataset whose hash depends only on rows and options.
 
+The stages are plan, scan, merge, encode and commit (journal/prepare-graph.md). Tasks do all work
+that grows with the rows; this process only merges their summaries.
+"""
+
+import dataclasses
+import re
+import shutil
+from contextlib import nullcontext
+from pathlib import Path
 from typing import NamedTuple
 
-from exactring.datasets.manifest import (
-    Manifest,
-)
+from exactring.datasets.manifest import Manifest, hash_manifest
+from exactring.datasets.package import write_dataset_checksums
+from exactring.datasets.parts import PART_NAME_PATTERN
+from exactring.datasets.stored_keys import ExclusionCount
+from exactring.datasets.stored_lineage import LINEAGE_NAME
+from exactring.engines.engine import Engine
+from exactring.engines.parallel import OrderedPool
+from exactring.engines.task_runner import TaskRunner
+from exactring.errors import InputError
+from exactring.ingest.dataset_output import CHECKPOINT_NAME, STAGED_DATASET_NAME, stage_dataset
+from exactring.ingest.encode.commit import write_records
+from exactring.ingest.encode.part_writer import FORMAT_VERSION, PartPlan
+from exactring.ingest.fingerprint import compute_fingerprint
+from exactring.ingest.fit.stage import fit_preprocessing
+from exactring.ingest.keys.accounting import account_exclusions, write_exclusions
+from exactring.ingest.keys.plan import list_compared_columns
+from exactring.ingest.lineage import LineageRecorder
+from exactring.ingest.options import Dialect, PrepareOptions
+from exactring.ingest.parent import ParentPackage
+from exactring.ingest.plan.draft import draft_plan
+from exactring.ingest.plan.duplicate_files import check_duplicate_files
+from exactring.ingest.plan.kinds import report_inferences
+from exactring.ingest.scan.stage import ScannedInput, scan_input
+from exactring.ingest.sources.listing import Inputs, list_sources
+from exactring.ingest.value_rules import build_value_rules
+from exactring.system.files import create_directory, write_durably
+from exactring.system.resources import count_available_cores
+
+_TASKS_NAME, _SCRATCH_NAME = "tasks", "scratch"  # in the staging directory
 
 
 class PrepareResult(NamedTuple):
@@ -14,3 +49,116 @@ class PrepareResult(NamedTuple):
     spellings: dict[str, str]  # the first file's column names, by normalized name
     resumed_at: str | None = None  # the checkpoint from which an interrupted command continued
     package_hash: str = ""
+    exclusion_counts: tuple[ExclusionCount, ...] = ()
+
+
+def prepare_dataset(
+    inputs: Inputs,
+    output: Path,
+    options: PrepareOptions,
+    dialect: Dialect,
+    engine: Engine,
+    parent: ParentPackage | None = None,
+) -> PrepareResult:
+    """Encode inputs: a path, an Arrow table or a data frame, or a sequence of those.
+
+    output appears complete or not at all. An existing dataset with another hash, or any other
+    content, is never overwritten. parent is the package of options.preprocessing.
+    """
+    warnings: set[str] = set()
+    warn, sources = warnings.add, list_sources(inputs, warnings.add)
+    options = dataclasses.replace(options, format_version=FORMAT_VERSION)
+    options, rules = (
+        parent.adopt_options(options) if parent else (options, build_value_rules(options))
+    )
+    with stage_dataset(output) as root, LineageRecorder(sources) as recorder:
+        directory, scratch_directory = _reset_staging(root)
+        carried = parent.read_exclusions(options, scratch_directory) if parent else None
+        compared_names = list_compared_columns(options, carried)
+        inherited = parent and (
+            parent.files.manifest,
+            parent.schema,
+            carried and carried.exclusions,
+        )
+        fingerprint = compute_fingerprint(sources, (options, dialect, inherited))
+        runner = TaskRunner(engine, root / _TASKS_NAME, root / CHECKPOINT_NAME, fingerprint)
+
+        with OrderedPool(min(engine.worker_count, count_available_cores())) as pool:
+            check_duplicate_files(sources, options.label, dialect, rules, pool)
+        schema = parent.schema if parent else None
+        with parent.files.explain_missing_columns(compared_names) if parent else nullcontext():
+            draft = draft_plan(
+                sources,
+                options,
+                dialect,
+                rules,
+                engine,
+                warn,
+                stored=schema,
+                compared_columns=compared_names,
+            )
+
+        scanned = scan_input(runner, draft, options, parent, carried, scratch_directory)
+        _check_record_counts(scanned, options)
+        read_plan, key_plan = scanned.plan.read_plan, scanned.plan.key_plan
+        warnings.update(*(scan.result.warnings for scan in scanned.scans))
+        report_inferences(read_plan, warn)
+
+        evidence = [item for scan in scanned.scans for item in scan.result.key_evidence]
+        account = account_exclusions(key_plan, read_plan, options, carried, evidence, warn)
+        fitted = fit_preprocessing(runner, scanned, options, parent, account, warn)
+        runner.delete_files([x.path for x in scanned.scans] + [x.path for x in scanned.totals])
+
+        record_count = scanned.count_records()
+        part_plan = PartPlan(output, root, fitted.preprocessing, record_count, account.key_types)
+        profile = parent.files.profile if parent else None
+        manifest, restored_count = write_records(
+            runner, scanned, fitted, part_plan, options, profile, warn
+        )
+
+        dataset_hash = hash_manifest(manifest)
+        write_exclusions(account, directory)
+        write_durably(
+            directory / LINEAGE_NAME, recorder.encode_lineage(dataset_hash, options, dialect)
+        )
+        return PrepareResult(
+            dataset_hash,
+            manifest,
+            tuple(sorted(warnings)),
+            read_plan.spellings,
+            _describe_checkpoint(runner, scanned, restored_count),
+            write_dataset_checksums(directory),
+            account.counts,
+        )
+
+
+def _reset_staging(root: Path) -> tuple[Path, Path]:
+    """Return the staged dataset and the scratch directory, without what no checkpoint names."""
+    directory, scratch_directory = root / STAGED_DATASET_NAME, root / _SCRATCH_NAME
+    for path in scratch_directory, *root.glob("*.part"):
+        shutil.rmtree(path, ignore_errors=True)
+    create_directory(directory)
+    scratch_directory.mkdir(0o700)
+    for path in list(directory.iterdir()):
+        if not re.fullmatch(PART_NAME_PATTERN, path.name):
+            path.unlink()
+    return directory, scratch_directory
+
+
+def _check_record_counts(scanned: ScannedInput, options: PrepareOptions) -> None:
+    if scanned.count_included() == 0:
+        raise InputError("the exclusions cover every record")
+    record_count = scanned.count_records()
+    for start, stop in options.excluded_rows:
+        if stop > record_count:
+            raise InputError(f"--exclude-rows {start}:{stop} is past the {record_count} records")
+
+
+def _describe_checkpoint(
+    runner: TaskRunner, scanned: ScannedInput, encoded_count: int
+) -> str | None:
+    if encoded_count > 0:
+        return f"row {encoded_count} of the last pass"
+    restored = (scan for scan in scanned.scans if scan.path in runner.restored_paths)
+    row_count = sum(scan.result.record_count for scan in restored)
+    return f"row {row_count} of the first pass" if runner.restored_paths else None

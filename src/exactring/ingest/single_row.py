@@ -16,7 +16,7 @@ import numpy as np
 import pyarrow as pa
 
 from exactring.datasets.manifest import Preprocessing, ValueRules
-from exactring.datasets.stored_notation import StoredNotation
+from exactring.datasets.stored_schema import StoredSchema
 from exactring.errors import InputError
 from exactring.ingest.features import Features, round_to_float32
 from exactring.ingest.options import normalize_name
@@ -51,11 +51,11 @@ class SingleRowParser:
         self,
         preprocessing: Preprocessing,
         rules: ValueRules,
-        notation: StoredNotation | None = None,
+        schema: StoredSchema | None = None,
     ) -> None:
-        notation = notation or StoredNotation()
+        schema = schema or StoredSchema()
         self._date_notation = Notation()
-        self._date_notation.follows_date_formats = bool(notation.follows_date_formats)
+        self._date_notation.follows_date_formats = bool(schema.follows_date_formats)
         self._rules, self._names = rules, preprocessing.list_feature_names()
         numeric, categorical = preprocessing.numeric_columns, preprocessing.categorical_columns
         self._date_indices = [index for index, item in enumerate(numeric) if item.kind == "date"]
@@ -64,13 +64,13 @@ class SingleRowParser:
             (index, sentinel)
             for index, column in enumerate(numeric)
             if column.kind == "number"
-            for sentinel in list_stored_sentinels(rules, notation, column.name)
+            for sentinel in list_stored_sentinels(rules, schema, column.name)
         ]
         self._sentinel_indices = np.array([index for index, _ in sentinels], np.int64)
         self._sentinels = np.array([sentinel for _, sentinel in sentinels], np.float64)
         self._rounded_sentinels = round_to_float32(self._sentinels)
         self._missing_keys = [
-            set(list_stored_missing_keys(rules, notation, item.name)) for item in categorical
+            set(list_stored_missing_keys(rules, schema, item.name)) for item in categorical
         ]
         self._find_positions = functools.lru_cache(16)(self._locate_columns)
 

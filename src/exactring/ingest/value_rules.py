@@ -3,6 +3,7 @@
 from msgspec import UNSET
 
 from exactring.datasets.manifest import (
+    DATASET_FORMAT_VERSIONS,
     ValueRules,
 )
 from exactring.errors import InputError
@@ -12,7 +13,9 @@ from exactring.ingest.values.text import THOUSANDS_OR_INTEGER, canonicalize_text
 
 
 def build_value_rules(
-    options: PrepareOptions, format_version: int, keeps_thousands: bool
+    options: PrepareOptions,
+    format_version: int = DATASET_FORMAT_VERSIONS[-1],
+    keeps_thousands: bool = True,
 ) -> ValueRules:
     """With keeps_thousands, a missing value like 999.000 is left for the decimal mark to decide."""
 

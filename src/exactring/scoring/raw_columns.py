@@ -11,6 +11,7 @@ from typing import NamedTuple
 import numpy as np
 import pyarrow as pa
 
+from exactring.compat.dispatch import read_any_schema
 from exactring.datasets.manifest import (
     MISSING_CATEGORY,
     RESERVED_CATEGORY_COUNT,
@@ -19,8 +20,9 @@ from exactring.datasets.manifest import (
     get_vocabulary_name,
     read_manifest,
 )
-from exactring.datasets.stored_notation import StoredNotation, read_notation
-from exactring.ingest.encode.encoder import get_reading_rules, list_aliases, read_vocabulary
+from exactring.datasets.stored_notation import copy_date_rules
+from exactring.datasets.stored_schema import StoredSchema
+from exactring.ingest.encode.encoder import list_aliases, read_vocabulary
 from exactring.ingest.keys.key_hashes import hash_keys
 from exactring.ingest.sources.arrow_types import SECONDS_PER_DAY
 from exactring.ingest.values.dates import DateRules, list_date_formats, list_date_sentinels
@@ -51,19 +53,20 @@ class RawColumns(NamedTuple):
 
 def read_raw_columns(directory: Path, dataset_hash: str) -> RawColumns:
     """Read the preprocessing in directory, which must be that of dataset_hash."""
-    manifest, notation = read_manifest(directory, dataset_hash), read_notation(directory)
+    manifest = read_manifest(directory, dataset_hash)
+    schema = read_any_schema(directory, manifest)
     preprocessing, are_keys_hashed = manifest.preprocessing, manifest.format_version > 1
-    rules = get_reading_rules(preprocessing, manifest.format_version, notation)
+    rules = copy_date_rules(schema.date_rules, preprocessing.rules)
     numeric = [
-        (item, _list_missing_numbers(item, rules, notation))
+        (item, _list_missing_numbers(item, rules, schema))
         if item.kind == "number"
-        else (item, _list_missing_days(item, rules, notation.date_orders.get(item.name)))
+        else (item, _list_missing_days(item, rules, schema.date_orders.get(item.name)))
         for item in preprocessing.numeric_columns
     ]
     categorical = {}
     for index, column in enumerate(preprocessing.categorical_columns):
         keys = read_vocabulary(directory / get_vocabulary_name(index), column)
-        missing = build_text_array(list_stored_missing_keys(rules, notation, column.name))
+        missing = build_text_array(list_stored_missing_keys(rules, schema, column.name))
         if are_keys_hashed:
             missing = hash_keys(pa.scalar(column.name, pa.large_string()), missing)
         categories = dict.fromkeys(missing.to_pylist(), MISSING_CATEGORY)
@@ -77,7 +80,7 @@ def read_raw_columns(directory: Path, dataset_hash: str) -> RawColumns:
 
 
 def _list_missing_numbers(
-    column: NumericColumn, rules: ValueRules, notation: StoredNotation
+    column: NumericColumn, rules: ValueRules, schema: StoredSchema
 ) -> list[MissingRange]:
     """`predict` compares a float32 column in float32, but the graph's input hides the type.
 
@@ -85,7 +88,7 @@ def _list_missing_numbers(
     """
     known_values = {*column.edges, *(column.value_range or ())}
     ranges = []
-    for sentinel in list_stored_sentinels(rules, notation, column.name):
+    for sentinel in list_stored_sentinels(rules, schema, column.name):
         with np.errstate(over="ignore"):
             rounded = float(np.float32(sentinel))
         if is_compared_as_float32(sentinel):

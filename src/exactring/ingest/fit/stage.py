@@ -1,0 +1,95 @@
+"""Merging the scans into the preprocessing, with the checks that need no encoded record."""
+
+import dataclasses
+from typing import NamedTuple
+
+from msgspec import UNSET
+
+from exactring.datasets.manifest import NumericColumn, Preprocessing, ValueRules
+from exactring.datasets.stored_notation import copy_date_rules
+from exactring.engines.task_runner import Completed, TaskRunner
+from exactring.ingest.fit.checks.identifiers import describe_identifier
+from exactring.ingest.fit.diagnosis import build_sentinel_error
+from exactring.ingest.fit.labels import check_label_count
+from exactring.ingest.fit.numeric_stage import fit_numeric_columns
+from exactring.ingest.fit.vocabularies.stage import (
+    FittedVocabulary,
+    VocabularyPlan,
+    fit_vocabularies,
+)
+from exactring.ingest.fit.weight_rounding import WeightRounding
+from exactring.ingest.keys.accounting import Account
+from exactring.ingest.options import PrepareOptions
+from exactring.ingest.parent import ParentPackage
+from exactring.ingest.scan.stage import ScannedInput, list_refused_sentinels
+from exactring.ingest.sources.listing import Warn
+
+
+class FittedInput(NamedTuple):
+    preprocessing: Preprocessing
+    vocabularies: list[Completed[FittedVocabulary]]
+    seen_labels: set[str]
+
+
+def fit_preprocessing(
+    runner: TaskRunner,
+    scanned: ScannedInput,
+    options: PrepareOptions,
+    parent: ParentPackage | None,
+    account: Account,
+    warn: Warn,
+) -> FittedInput:
+    """Adds the keys that the vocabularies lose to account.erased_key_counts."""
+    plan, read_plan = scanned.plan, scanned.plan.read_plan
+    seen_labels = set[str]().union(*(scan.result.seen_labels for scan in scanned.scans))
+    check_label_count(seen_labels, read_plan.spellings[plan.label])
+    if options.weight is not None:
+        rounding = WeightRounding()
+        for scan in scanned.scans:
+            rounding.add_errors(*scan.result.weight_errors)
+        rounding.check_errors(options.weight, read_plan.rules.weight_scale or 1, warn)
+    if parent is None:
+        numeric_columns = _fit_levels(runner, scanned, options, warn)
+    else:
+        numeric_columns = parent.files.preprocessing.numeric_columns
+    vocabulary_plan = VocabularyPlan(
+        spellings={name: read_plan.spellings[name] for name in plan.categorical_names},
+        options=dataclasses.replace(options, excluded_filters=()),
+        totals=scanned.totals,
+        included_count=scanned.count_included(),
+        account=account,
+        stored=plan.vocabularies,
+        histograms=parent.files.profile.split_histograms if parent else None,
+    )
+    vocabularies = fit_vocabularies(runner, vocabulary_plan, [x.path.name for x in scanned.scans])
+    for result, _ in vocabularies:
+        account.erased_key_counts.update(result.erased_key_counts)
+        for message in result.warnings:
+            warn(message)
+    positive_labels, stored_labels, _ = plan.label_values
+    negative_labels = sorted({*seen_labels, *(stored_labels or ())} - {*positive_labels})
+    preprocessing = Preprocessing(
+        label=plan.label,
+        positive_labels=positive_labels,
+        weight=read_plan.weight,
+        rules=copy_date_rules(ValueRules(), read_plan.rules),  # spellings are in the schema
+        numeric_columns=numeric_columns,
+        categorical_columns=tuple(item.result.column for item in vocabularies),
+        negative_labels=tuple(negative_labels) if positive_labels else UNSET,
+    )
+    return FittedInput(preprocessing, vocabularies, seen_labels)
+
+
+def _fit_levels(
+    runner: TaskRunner, scanned: ScannedInput, options: PrepareOptions, warn: Warn
+) -> tuple[NumericColumn, ...]:
+    fitted = fit_numeric_columns(runner, scanned.plan, scanned.scans)
+    spellings = scanned.plan.read_plan.spellings
+    if refused := list_refused_sentinels(scanned.plan, options, fitted):
+        raise build_sentinel_error(refused, spellings)
+    for item in fitted:
+        for sentinels in item.sentinels:
+            warn(sentinels._replace(is_refused=False).describe_codes(spellings[item.column.name]))
+        if item.is_identifier:
+            warn(describe_identifier(spellings[item.column.name]))
+    return tuple(item.column for item in fitted)

@@ -1,0 +1,172 @@
+"""Merging the totals of keys into the vocabulary of each categorical feature.
+
+With --preprocessing, that is the stored one, less erased and plus new keys. A stored key that the
+input does not mention stays, because the input may hold only new records.
+"""
+
+import dataclasses
+from collections.abc import Sequence
+from pathlib import Path
+
+import msgspec
+import numpy as np
+import pyarrow as pa
+from msgspec.structs import replace
+
+from exactring.datasets.manifest import (
+    RESERVED_CATEGORY_COUNT,
+    CategoricalColumn,
+    get_vocabulary_name,
+)
+from exactring.engines.task_files import TaskFileWriter, read_sections, write_task_file
+from exactring.engines.task_runner import Completed, Task, TaskRunner
+from exactring.ingest.distributions.calendar_ranges import are_period_keys
+from exactring.ingest.distributions.histograms import ColumnHistograms, select_key_counts
+from exactring.ingest.fit.columns import choose_vocabulary, encode_vocabulary
+from exactring.ingest.fit.value_samples import list_column_groups
+from exactring.ingest.fit.vocabularies.key_counts import (
+    CountedKeys,
+    build_table,
+    keep_most_frequent,
+)
+from exactring.ingest.fit.vocabularies.shuffle import import_counts
+from exactring.ingest.fit.vocabularies.stored import (
+    StoredVocabularies,
+    list_leading_lines,
+    refuse_respelling,
+)
+from exactring.ingest.fit.vocabularies.totals import KeyTotals
+from exactring.ingest.fit.vocabularies.vocabulary import index_keys
+from exactring.ingest.keys.accounting import Account
+from exactring.ingest.keys.erasure import find_erased_keys
+from exactring.ingest.keys.key_hashes import hash_keys
+from exactring.ingest.options import PrepareOptions
+from exactring.ingest.sources.lines import export_texts, import_texts
+from exactring.job.arrays import Int64Array
+from exactring.system.files import replace_durably
+
+
+@dataclasses.dataclass(frozen=True, kw_only=True)
+class VocabularyPlan:
+    spellings: dict[str, str]  # of the categorical features, in their order
+    options: PrepareOptions
+    totals: Sequence[Completed[KeyTotals]]
+    included_count: int
+    account: Account
+    # Those of --preprocessing
+    stored: StoredVocabularies | None
+    histograms: ColumnHistograms | None
+
+
+class FittedVocabulary(msgspec.Struct):
+    column: CategoricalColumn
+    warnings: list[str]
+    # The rest describes an updated vocabulary.
+    erased_key_counts: dict[str, int] = {}  # its entry of Account.erased_key_counts
+    key_counts: dict[int, int] = {}  # the result of select_key_counts
+    new_key_count: int = 0  # the rows of the most frequent new key, unless that is a period
+
+
+def fit_vocabularies(
+    runner: TaskRunner, plan: VocabularyPlan, identity: object
+) -> list[Completed[FittedVocabulary]]:
+    """Return each vocabulary with the task file that has its keys. identity names the scans."""
+    tasks = [Task(x.start, (plan, x)) for x in list_column_groups(len(plan.spellings))]
+    completed = runner.run_tasks(_fit_vocabulary_group, identity, tasks)
+    return [Completed(item, path) for items, path in completed for item in items]
+
+
+def read_lookup_keys(path: Path, index: int) -> pa.Array:
+    """Return the keys of a new vocabulary, which spare hashing the cells, or else its lines."""
+    return import_texts(*next(read_sections([path], f"keys-{index}")))
+
+
+def read_stored_categories(path: Path, index: int) -> Int64Array:
+    """Return for each category of an updated vocabulary the stored one, or -1."""
+    return next(read_sections([path], f"categories-{index}"))[0]
+
+
+def write_vocabulary_file(path: Path, index: int, directory: Path) -> None:
+    (content,) = next(read_sections([path], f"file-{index}"))
+    with replace_durably(directory / get_vocabulary_name(index)) as file:
+        file.write(content.data)
+
+
+def _fit_vocabulary_group(path: Path, plan: VocabularyPlan, group: range) -> list[FittedVocabulary]:
+    with write_task_file(path) as writer:
+        if plan.stored is None:
+            return [_create_vocabulary(writer, plan, index) for index in group]
+        return [_update_vocabulary(writer, plan, plan.stored, index) for index in group]
+
+
+def _create_vocabulary(
+    writer: TaskFileWriter, plan: VocabularyPlan, index: int
+) -> FittedVocabulary:
+    (name, spelling), warnings = list(plan.spellings.items())[index], list[str]()
+    counted = CountedKeys(
+        _read_frequent_keys(plan, index),
+        sum(int(item.result.distinct_counts[index]) for item in plan.totals),
+        sum(int(item.result.value_counts[index]) for item in plan.totals),
+    )
+    limits = plan.options.min_category_count, plan.options.max_categories
+    keys, unknown_share = choose_vocabulary(name, spelling, counted, *limits, warnings.append)
+    del counted
+    writer.add_entries({f"keys-{index}": export_texts(keys)})
+    column = _write_lines(writer, name, index, hash_keys(pa.scalar(name, pa.large_string()), keys))
+    return FittedVocabulary(replace(column, unknown_share=unknown_share), warnings)
+
+
+def _update_vocabulary(
+    writer: TaskFileWriter, plan: VocabularyPlan, stored: StoredVocabularies, index: int
+) -> FittedVocabulary:
+    column, lines, options = stored.columns[index], stored.read_lines(index), plan.options
+    result = FittedVocabulary(column, [])
+    counts = _read_stored_counts(plan, index, len(lines))
+    is_kept = index_keys(lines, np.zeros(len(lines), np.int32))[1] == np.arange(len(lines))
+    added = build_table([])
+    if not options.keep_vocabularies:
+        account = plan.account._replace(
+            warn=result.warnings.append, erased_key_counts=result.erased_key_counts
+        )
+        is_excluded = _read_stored_counts(plan, index + len(stored.columns), len(lines)) > 0
+        is_kept &= ~find_erased_keys(account, column.name, lines, counts > 0, is_excluded)
+        free_count = max(0, options.max_categories - int(is_kept.sum()))
+        added = keep_most_frequent(_read_frequent_keys(plan, index), free_count)
+        mentions = list_leading_lines(plan.histograms, index), (counts > 0) | ~is_kept
+        refuse_respelling(column, *mentions, added, plan.included_count, options.allow_unknown)
+    keys, added_counts = added["key"].combine_chunks(), added["count"].to_numpy()
+    if len(keys) > 0 and not are_period_keys(keys[:1].to_pylist()):
+        result.new_key_count = int(added_counts[0])
+    result.key_counts = select_key_counts(np.append(counts[is_kept], added_counts))
+    added_lines = hash_keys(pa.scalar(column.name, pa.large_string()), keys)
+    lines = pa.concat_arrays([lines.filter(is_kept), added_lines])
+    categories = np.flatnonzero(np.append([True] * RESERVED_CATEGORY_COUNT, is_kept))
+    categories = np.append(categories, np.full(len(keys), -1))
+    writer.add_entries({f"keys-{index}": export_texts(lines), f"categories-{index}": [categories]})
+    written = _write_lines(writer, column.name, index, lines)
+    return replace(result, column=replace(written, unknown_share=column.unknown_share))
+
+
+def _write_lines(
+    writer: TaskFileWriter, name: str, index: int, lines: pa.Array
+) -> CategoricalColumn:
+    column, content = encode_vocabulary(name, lines)
+    writer.add_entries({f"file-{index}": [np.frombuffer(content, np.uint8)]})
+    return column
+
+
+def _read_frequent_keys(plan: VocabularyPlan, index: int) -> pa.Table:
+    """Return counts that include the --max-categories most frequent new keys."""
+    parts, row_count, limit = [], 0, plan.options.max_categories
+    for arrays in read_sections([item.path for item in plan.totals], f"frequent-{index}"):
+        parts.append(import_counts(arrays))
+        if (row_count := row_count + len(parts[-1])) > 2 * limit:
+            parts, row_count = keep_most_frequent(build_table(parts), limit).to_batches(), limit
+    return build_table(parts)
+
+
+def _read_stored_counts(plan: VocabularyPlan, section_index: int, line_count: int) -> Int64Array:
+    totals, paths = np.zeros(line_count, np.int64), [item.path for item in plan.totals]
+    for categories, counts in read_sections(paths, f"stored-{section_index}"):
+        totals[categories - RESERVED_CATEGORY_COUNT] = counts
+    return totals

@@ -1,0 +1,55 @@
+"""The preprocessing that a dataset inherits, in the terms of format 4."""
+
+import dataclasses
+from collections.abc import Callable
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from exactring.datasets.manifest import ValueRules
+from exactring.datasets.stored_notation import copy_date_rules
+from exactring.datasets.stored_schema import StoredSchema
+from exactring.ingest.distributions.drift import DriftCheck
+from exactring.ingest.fit.labels import LabelValues
+from exactring.ingest.fit.vocabularies.stored import StoredVocabularies
+from exactring.ingest.keys.plan import CarriedExclusions
+from exactring.ingest.options import PrepareOptions, normalize_name
+from exactring.ingest.parent_files import ParentFiles
+from exactring.ingest.value_rules import build_value_rules
+
+
+@dataclasses.dataclass(frozen=True)
+class ParentPackage:
+    """For an earlier format, compat/ supplies the conversions."""
+
+    files: ParentFiles
+    schema: StoredSchema
+    vocabularies: StoredVocabularies
+    # Called with the options, and with a directory for converted files.
+    read_exclusions: Callable[[PrepareOptions, Path], CarriedExclusions]
+
+    def adopt_options(self, options: PrepareOptions) -> tuple[PrepareOptions, ValueRules]:
+        """Return options with the stored ones as defaults, and the rules for reading values."""
+        stored, date_rules = self.files.preprocessing, self.schema.date_rules
+        given = build_value_rules(options, keeps_thousands=self.schema.applies_mark_to_keys)
+        options = self.files.adopt_columns(options, given, date_rules)
+        has_same_weight = normalize_name(options.weight or "") == stored.weight
+        scaled = stored.rules if has_same_weight and options.weight_scale is None else given
+        return options, replace(
+            copy_date_rules(date_rules, stored.rules),
+            weight_scale=scaled.weight_scale,
+            canonical_form=given.canonical_form,
+        )
+
+    def describe_labels(
+        self, options: PrepareOptions, positive_labels: tuple[str, ...]
+    ) -> LabelValues:
+        """The stored negative labels apply unless the label or its positive values have changed."""
+        stored = self.files.preprocessing
+        check = DriftCheck(self.files.profile, options.allow_unknown)
+        if (normalize_name(options.label), positive_labels) != (
+            stored.label,
+            stored.positive_labels,
+        ):
+            return LabelValues(positive_labels)
+        return LabelValues(positive_labels, check.negative_labels, check.distinct_labels)

@@ -1,0 +1,72 @@
+"""What all scans of one plan share, and how they parse the included rows of a chunk."""
+
+import dataclasses
+import functools
+from pathlib import Path
+
+import numpy as np
+
+from exactring.ingest.features import FeatureParser, NumericKind
+from exactring.ingest.fit.labels import LabelValues
+from exactring.ingest.fit.vocabularies.stored import StoredVocabularies
+from exactring.ingest.fit.weight_rounding import WeightRounding
+from exactring.ingest.keys.plan import KeyPlan
+from exactring.ingest.keys.selection import Selection
+from exactring.ingest.plan.new_input import refuse_ambiguous_categories
+from exactring.ingest.plan.read_plan import ReadPlan
+from exactring.ingest.scan.parsed_rows import ParsedRows
+from exactring.ingest.sources.chunk import Chunk
+from exactring.ingest.values.targets import parse_labels, round_weights, scale_weights
+from exactring.job.arrays import UNIT_SAMPLE_WEIGHT
+
+
+@dataclasses.dataclass(frozen=True, kw_only=True)
+class ScanPlan:
+    read_plan: ReadPlan
+    key_plan: KeyPlan
+    label_values: LabelValues
+    vocabularies: StoredVocabularies | None  # those of --preprocessing
+    scratch_directory: Path  # for files that no task needs from another
+
+    @property
+    def label(self) -> str:
+        assert self.read_plan.label is not None
+        return self.read_plan.label
+
+    @functools.cached_property
+    def numeric_kinds(self) -> dict[str, NumericKind]:
+        return {name: kind for name, kind in self.read_plan.feature_kinds.items() if kind != "text"}
+
+    @functools.cached_property
+    def categorical_names(self) -> list[str]:
+        return [name for name, kind in self.read_plan.feature_kinds.items() if kind == "text"]
+
+    @functools.cached_property
+    def min_record_count(self) -> int:
+        return sum(split.row_count or 0 for split in self.read_plan.splits)
+
+
+class RowParser:
+    """Also collects the labels' texts, and the rounding errors of the weights. Thread-safe."""
+
+    def __init__(self, plan: ScanPlan) -> None:
+        self._plan, self._rules = plan, plan.read_plan.rules
+        self._parser = FeatureParser(plan.numeric_kinds, plan.categorical_names, self._rules)
+        self.seen_labels, self.weight_rounding = set[str](), WeightRounding()
+
+    def parse_rows(self, chunk: Chunk, selection: Selection) -> ParsedRows:
+        """chunk has the rows that selection includes."""
+        plan, rules = self._plan, self._rules
+        labels, texts = parse_labels(chunk.get_column(plan.label, rules), *plan.label_values)
+        self.seen_labels.update(texts)
+        weights = np.full(len(labels), UNIT_SAMPLE_WEIGHT, np.int32)
+        if plan.read_plan.weight is not None:
+            scaled = scale_weights(chunk.get_column(plan.read_plan.weight, rules))
+            self.weight_rounding.add_weights(scaled, labels)
+            weights[:] = round_weights(scaled)
+        features = self._parser.parse_chunk(chunk)
+        if plan.vocabularies is not None:
+            find_categories = plan.vocabularies.find_categories
+            refuse_ambiguous_categories(chunk, plan.categorical_names, rules, find_categories)
+        is_included, keys = selection.is_included, selection.keys
+        return ParsedRows(chunk.first_index, is_included, features, labels, weights, keys)
