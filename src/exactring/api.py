@@ -226,6 +226,7 @@ def evaluate(
     *,
     dialect: Dialect | None = None,
     allow_unknown: Sequence[str] = (),
+    missing_values: Sequence[str] = (),
     credentials: PathName | None = None,
     weighted: bool = False,
     by: str | Sequence[str] | None = None,
@@ -244,6 +245,7 @@ def evaluate(
             inputs,
             dialect=dialect,
             allow_unknown=allow_unknown,
+            missing_values=missing_values,
             weighted=weighted,
             by=by,
             against=other,
@@ -257,12 +259,15 @@ def predict(
     *,
     dialect: Dialect | None = None,
     allow_unknown: Sequence[str] = (),
+    missing_values: Sequence[str] = (),
     credentials: PathName | None = None,
     step: Step = None,
 ) -> NDArray[np.float64]:
     """Return one probability for each row of inputs, in order. run may also be a bundle."""
     with load_model(run, step=step, credentials=credentials) as model:
-        return model.predict(inputs, dialect=dialect, allow_unknown=allow_unknown)
+        return model.predict(
+            inputs, dialect=dialect, allow_unknown=allow_unknown, missing_values=missing_values
+        )
 
 
 def _to_path(name: PathName | None) -> Path | None:

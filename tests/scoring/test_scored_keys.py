@@ -96,7 +96,6 @@ def test_keys_of_files_with_different_types_have_a_common_type(run_directory, tm
     assert predict_keys(run_directory, tmp_path, *arrays).to_pylist() == [key, None]
 
 
-@pytest.mark.xfail(strict=True, reason="only keys of one stored type keep it")
 @pytest.mark.parametrize(
     ("keys", "other_type"),
     [

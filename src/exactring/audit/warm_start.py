@@ -2,7 +2,7 @@
 
 import logging
 from collections import deque
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 
 import numpy as np
@@ -12,8 +12,7 @@ from exactring.audit.verify import read_verified_model
 from exactring.datasets.manifest import (
     OTHER_CATEGORY,
     RESERVED_CATEGORY_COUNT,
-    CategoricalColumn,
-    get_vocabulary_name,
+    Manifest,
     read_manifest,
 )
 from exactring.datasets.stored_exclusions import (
@@ -165,28 +164,31 @@ def _check_exclusions(bundle: Bundle, exclusions: StoredExclusions, dataset: Pat
 def _map_tables(bundle: Bundle, dataset: Path) -> tuple[RowMap, ...]:
     """Return no map if all vocabularies are the bundle's."""
     directories = bundle.directory / PREPROCESSING_NAME, dataset
-    old, new = (read_manifest(path).preprocessing.categorical_columns for path in directories)
+    manifests = list(map(read_manifest, directories))
+    old, new = (manifest.preprocessing.categorical_columns for manifest in manifests)
     if old == new:
         return ()
     row_maps = []
     for index, columns in enumerate(zip(old, new, strict=True)):
-        paths = [directory / get_vocabulary_name(index) for directory in directories]
-        parent_rows = _find_parent_rows(paths, columns)
+        parent_rows = np.arange(columns[0].cardinality)
+        if columns[0] != columns[1]:
+            parent_rows = _find_parent_rows(directories, manifests, index)
         if (np.diff(parent_rows[parent_rows != NEW_ROW]) <= 0).any():
             raise _build_encoding_error(bundle, f"vocabularies of {columns[0].name!r} differ")
         row_maps.append(build_row_map(parent_rows, columns[0].cardinality))
     return tuple(row_maps)
 
 
-def _find_parent_rows(paths: list[Path], columns: tuple[CategoricalColumn, ...]) -> Int64Array:
-    """Both arguments have the parent's vocabulary first."""
-    if columns[0] == columns[1]:
-        return np.arange(columns[0].cardinality)
+def _find_parent_rows(
+    directories: Sequence[Path], manifests: Sequence[Manifest], index: int
+) -> Int64Array:
+    """Both sequences have the parent first."""
     # Imported here, so that only a job with other vocabularies loads PyArrow.
-    from exactring.ingest.encode.encoder import read_vocabulary
+    from exactring.compat.dispatch import open_vocabularies
     from exactring.ingest.fit.vocabularies.vocabulary import Vocabularies
 
-    parent_keys, keys = map(read_vocabulary, paths, columns)
+    vocabularies = map(open_vocabularies, directories, manifests)
+    parent_keys, keys = (item.read_lines(index) for item in vocabularies)
     rows = Vocabularies([parent_keys]).find_categories(keys)
     rows[rows == OTHER_CATEGORY] = NEW_ROW
     return np.concatenate((np.arange(RESERVED_CATEGORY_COUNT), rows), dtype=np.int64)

@@ -17,6 +17,7 @@ from exactring.cli.data_commands import (
     EncodingOption,
     FooterRowsOption,
     HeaderRowsOption,
+    MissingValueOption,
     SeparatorOption,
     build_dialect,
 )
@@ -211,6 +212,7 @@ def run_evaluate(
     encoding: EncodingOption = "utf-8",
     column_names: ColumnNamesOption = None,
     allow_unknown: AllowUnknownOption = None,
+    missing_value: MissingValueOption = None,
     credentials: options.CredentialsOption = None,
     as_json: options.JsonOption = False,
 ) -> None:
@@ -231,6 +233,7 @@ def run_evaluate(
             inputs,
             dialect=dialect,
             allow_unknown=allow_unknown or (),
+            missing_values=missing_value or (),
             weighted=is_weighted,
             by=segment_columns,
             against=other,
@@ -276,6 +279,7 @@ def run_predict(
     encoding: EncodingOption = "utf-8",
     column_names: ColumnNamesOption = None,
     allow_unknown: AllowUnknownOption = None,
+    missing_value: MissingValueOption = None,
     credentials: options.CredentialsOption = None,
     as_json: options.JsonOption = False,
 ) -> None:
@@ -296,6 +300,7 @@ def run_predict(
             reason_count=reason_count,
             dialect=dialect,
             allow_unknown=allow_unknown or (),
+            missing_values=missing_value or (),
         )
     print_result(prediction, as_json)
 
@@ -324,6 +329,7 @@ def run_report(
     encoding: EncodingOption = "utf-8",
     column_names: ColumnNamesOption = None,
     allow_unknown: AllowUnknownOption = None,
+    missing_value: MissingValueOption = None,
     credentials: options.CredentialsOption = None,
 ) -> None:
     """Write one self-contained page for an auditor."""
@@ -342,6 +348,7 @@ def run_report(
         public_key_paths=public_key_paths or (),
         dialect=dialect,
         allow_unknown=allow_unknown or (),
+        missing_values=missing_value or (),
         credentials=credentials,
     )
     print(f"{output_path}: {verdict}")

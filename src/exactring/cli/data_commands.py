@@ -53,6 +53,9 @@ EncodingOption = Annotated[str, _declare_option("--encoding", "NAME", "CSV text 
 ColumnNamesOption = Annotated[
     str | None, _declare_option("--column-names", "NAME,...", "For CSV without a header row.")
 ]
+MissingValueOption = Annotated[
+    Texts, _declare_option("--missing-value", "[COLUMN=]VALUE", "A code for missing.")
+]
 AllowUnknownOption = Annotated[
     Texts, _declare_option("--allow-unknown", "COLUMN", "Accept values that training never saw.")
 ]
@@ -103,9 +106,7 @@ def run_prepare(
     positive_label: Annotated[
         Texts, _declare_option("--positive-label", "VALUE", "A label that counts as 1.")
     ] = None,
-    missing_value: Annotated[
-        Texts, _declare_option("--missing-value", "[COLUMN=]VALUE", "A code for missing.")
-    ] = None,
+    missing_value: MissingValueOption = None,
     literal_value: Annotated[
         Texts, _declare_option("--literal-value", "VALUE", "A text like NA that is not missing.")
     ] = None,

@@ -63,6 +63,20 @@ def write_output_file(path: Path, is_exclusive: bool = False) -> Iterator[Binary
 
 
 @contextmanager
+def spool_output_file(path: Path) -> Iterator[BinaryIO]:
+    """Like write_output_file, but the file has no name until it is complete: a kill leaves none."""
+    directory = None if isinstance(path, S3Path) else path.parent
+    with _report_write_errors(path):
+        if directory is not None:
+            create_directory(directory)
+        with tempfile.TemporaryFile(dir=directory) as spool:
+            yield spool
+            spool.seek(0)
+            with write_output_file(path) as file:
+                shutil.copyfileobj(spool, file)
+
+
+@contextmanager
 def write_bundle_directory(directory: Path) -> Iterator[Path]:
     """Yield a temporary directory that becomes directory, which must be absent or empty.
 

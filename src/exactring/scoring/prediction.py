@@ -2,7 +2,7 @@
 
 import logging
 from collections import deque
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from typing import Any, Self
 
 import numpy as np
@@ -40,6 +40,10 @@ def require_dataset_hash(job: Job) -> str:
     return job.data.dataset_hash
 
 
+def _get_column(missing_value: str) -> str:
+    return str(missing_value).rpartition("=")[0]
+
+
 class Model:
     """A saved model with its preprocessing, in memory. It reads source only when it is created.
 
@@ -71,11 +75,20 @@ class Model:
         self._scorer.close()
 
     def predict(
-        self, inputs: Inputs, *, dialect: Dialect | None = None, allow_unknown: Sequence[str] = ()
+        self,
+        inputs: Inputs,
+        *,
+        dialect: Dialect | None = None,
+        allow_unknown: Sequence[str] = (),
+        missing_values: Sequence[str] = (),
     ) -> Float64Array:
         """Return one probability for each row of inputs, in order. Thread-safe."""
         parts = self.score_rows(
-            inputs, with_labels=False, dialect=dialect, allow_unknown=allow_unknown
+            inputs,
+            with_labels=False,
+            dialect=dialect,
+            allow_unknown=allow_unknown,
+            missing_values=missing_values,
         )
         return np.concatenate([np.empty(0), *(probabilities for _, probabilities in parts)])
 
@@ -86,12 +99,17 @@ class Model:
         *,
         dialect: Dialect | None = None,
         allow_unknown: Sequence[str] = (),
+        missing_values: Sequence[str] = (),
     ) -> pa.Table:
         """Return the columns probability and reason_1 to reason_K for each row. Thread-safe."""
         if reason_count < 1:
             raise InputError(f"reason_count = {reason_count} must be at least 1")
         parts = self.tabulate_rows(
-            inputs, reason_count, dialect=dialect, allow_unknown=allow_unknown
+            inputs,
+            reason_count,
+            dialect=dialect,
+            allow_unknown=allow_unknown,
+            missing_values=missing_values,
         )
         return pa.concat_tables(
             [self.describe_output(reason_count).empty_table(), *(table for _, table in parts)]
@@ -142,6 +160,7 @@ class Model:
         *,
         dialect: Dialect | None = None,
         allow_unknown: Sequence[str] = (),
+        missing_values: Sequence[str] = (),
         weighted: bool = False,
         by: SegmentColumns = None,
         against: "Model | None" = None,
@@ -153,10 +172,11 @@ class Model:
         if weighted and not self._saved.job.data.has_weights:
             raise InputError("weighted metrics need a run whose dataset was prepared with --weight")
         evaluator = Evaluator(convert_to_builtin(by))
-        allow_unknown = convert_to_builtin(allow_unknown)
+        allow_unknown, missing_values = map(convert_to_builtin, (allow_unknown, missing_values))
         if against is not None:  # both models read the same versions of the files
             inputs = list_sources(inputs, _logger.warning)
-        streams = [against._stream_scores(inputs, dialect, allow_unknown)] if against else []
+        options = dialect, allow_unknown, missing_values
+        streams = [against._stream_scores(inputs, *options, self)] if against else []
         for (batch, columns), probabilities in self.score_rows(
             inputs,
             with_labels=True,
@@ -164,6 +184,7 @@ class Model:
             copied_names=evaluator.column_names,
             dialect=dialect,
             allow_unknown=self._drop_foreign_names(allow_unknown, against),
+            missing_values=self._drop_foreign_names(missing_values, against, _get_column),
         ):
             scores = [probabilities, *(item.take_scores(len(probabilities)) for item in streams)]
             weights = batch.weights if weighted else np.ones_like(batch.weights)
@@ -178,7 +199,12 @@ class Model:
         return Evaluation(metrics, curves)
 
     def _stream_scores(
-        self, inputs: Inputs, dialect: Dialect | None, allow_unknown: Sequence[str]
+        self,
+        inputs: Inputs,
+        dialect: Dialect | None,
+        allow_unknown: Sequence[str],
+        missing_values: Sequence[str],
+        evaluated: "Model",
     ) -> ScoreStream:
         """Score inputs as the model of --against. The evaluated model checks allow_unknown."""
         names = self.preprocessing.list_feature_names()
@@ -187,17 +213,20 @@ class Model:
             with_labels=False,
             dialect=dialect,
             allow_unknown=[name for name in allow_unknown if normalize_name(name) in names],
+            missing_values=self._drop_foreign_names(missing_values, evaluated, _get_column),
             warn=lambda message: _logger.warning(f"--against: {message}"),
         )
         return ScoreStream(probabilities for _, probabilities in parts)
 
-    def _drop_foreign_names(self, names: Sequence[str], other: "Model | None") -> Sequence[str]:
+    def _drop_foreign_names(
+        self, names: Sequence[str], other: "Model | None", get_column: Callable[[str], str] = str
+    ) -> Sequence[str]:
         """Return names without the columns that only other has."""
         if other is None or isinstance(names, str):
             return names
         foreign = {*other.preprocessing.list_feature_names()}
         foreign -= {*self.preprocessing.list_feature_names()}
-        return [name for name in names if normalize_name(name) not in foreign]
+        return [name for name in names if normalize_name(get_column(name)) not in foreign]
 
     def score_rows(
         self, inputs: Inputs, **options: Any
@@ -209,13 +238,13 @@ class Model:
         except DriftError as error:  # raised after the last row
             dialect = options.get("dialect") or Dialect()
             if not are_training_files(inputs, dialect, self._training_files) or any(
-                self._has_unknown_partitions(inputs, dialect, name) for name in error.problems
+                self._has_unknown_partitions(inputs, options, name) for name in error.problems
             ):
                 raise
             for problem in error.problems.values():
                 options.get("warn", _logger.warning)(problem)
 
-    def _has_unknown_partitions(self, inputs: Inputs, dialect: Dialect, column: str) -> bool:
+    def _has_unknown_partitions(self, inputs: Inputs, options: dict[str, Any], column: str) -> bool:
         """Return whether column is refused for partition values that training did not have."""
         sources = [
             source
@@ -223,8 +252,9 @@ class Model:
             if column in map(normalize_name, source.partition_values)
             and not is_known_partition(source, column, self._training_files)
         ]
+        reading = {name: options[name] for name in options.keys() & {"dialect", "missing_values"}}
         parts = self._encoder.encode_rows(
-            sources, with_labels=False, dialect=dialect, warn=lambda _: None
+            sources, with_labels=False, warn=lambda _: None, **reading
         )
         try:
             deque(parts if sources else (), maxlen=0)

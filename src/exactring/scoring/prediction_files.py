@@ -17,7 +17,7 @@ from exactring.ingest.options import Dialect, normalize_name
 from exactring.ingest.sources.chunk import Column
 from exactring.ingest.sources.listing import list_sources
 from exactring.ingest.sources.stored_fields import find_stored_fields
-from exactring.saved_state.outputs import check_output_file, write_output_file
+from exactring.saved_state.outputs import check_output_file, spool_output_file
 from exactring.scoring.prediction import Model
 
 _logger = logging.getLogger(__name__)
@@ -42,6 +42,7 @@ def write_predictions(
     reason_count: int = 0,
     dialect: Dialect | None = None,
     allow_unknown: Sequence[str] = (),
+    missing_values: Sequence[str] = (),
 ) -> Prediction:
     """Write key_names, the probability and reason_count reasons, in the format of the suffix."""
     check_output_file(output_path, (".parquet", ".csv"), input_paths)
@@ -61,7 +62,8 @@ def write_predictions(
     sources = list_sources(input_paths, _logger.warning)
     fields = {} if is_csv else find_stored_fields(sources, [*map(normalize_name, key_names)])
     options = {"dialect": dialect, "allow_unknown": allow_unknown, "stored_fields": fields}
-    with write_output_file(output_path) as file, ExitStack() as stack:
+    options["missing_values"] = missing_values
+    with spool_output_file(output_path) as file, ExitStack() as stack:
         schema = None
         for columns, scores in model.tabulate_rows(sources, reason_count, key_names, **options):
             keys = [_escape_formulas(_cast_key(c)) if is_csv else c.cells for c in columns]

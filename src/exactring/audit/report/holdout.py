@@ -28,6 +28,7 @@ class Holdout(NamedTuple):
     inputs: Inputs
     dialect: Dialect | None
     allow_unknown: Sequence[str]
+    missing_values: Sequence[str]
     segment_columns: Sequence[str]  # empty selects the categorical columns with few keys
 
 
@@ -56,6 +57,7 @@ def measure_holdout(model: Model, holdout: Holdout, training_sample: Batch | Non
         copied_names=evaluator.column_names,
         dialect=holdout.dialect,
         allow_unknown=holdout.allow_unknown,
+        missing_values=holdout.missing_values,
     ):
         sample = sample or batch
         histograms.add_rows(batch)

@@ -64,6 +64,7 @@ def write_report(
     replay_directories: Sequence[Path] = (),
     dialect: Dialect | None = None,
     allow_unknown: Sequence[str] = (),
+    missing_values: Sequence[str] = (),
     segment_columns: Sequence[str] = (),
     dataset: Path | None = None,
     credentials: Path | None = None,
@@ -78,7 +79,11 @@ def write_report(
         raise InputError(f"--by {segment_columns[0]} needs a file of labelled rows")
     check_output_file(output_path, (".html", ".htm"))
     signers = load_fingerprints(public_key_paths)
-    holdout = None if inputs is None else Holdout(inputs, dialect, allow_unknown, segment_columns)
+    holdout = (
+        None
+        if inputs is None
+        else Holdout(inputs, dialect, allow_unknown, missing_values, segment_columns)
+    )
     facts = collect_facts(run, holdout, dataset, list(replay_directories), credentials, signers)
     content = render_page(facts)
     with write_output_file(output_path) as file:

@@ -25,10 +25,11 @@ from exactring.ingest.encode.encoder import (
     load_encoder,
 )
 from exactring.ingest.features import FeatureParser, Features
+from exactring.ingest.fit.diagnosis import build_scoring_error
 from exactring.ingest.options import Dialect, PrepareOptions, convert_to_builtin, normalize_name
 from exactring.ingest.plan.new_input import read_input, refuse_ambiguous_categories
 from exactring.ingest.single_row import SingleRowParser
-from exactring.ingest.sources.chunk import Chunk, Column
+from exactring.ingest.sources.chunk import CellError, Chunk, Column
 from exactring.ingest.sources.listing import Inputs, Source, Warn, list_sources
 from exactring.ingest.sources.request import ReadRequest, build_missing_column_error
 from exactring.ingest.training_profile import TrainingProfile
@@ -141,7 +142,10 @@ class InputEncoder:
         chunks = self._read_chunks(
             list_sources(inputs, warn), request, rules, next(iter(weight), None)
         )
-        yield from self._pool.map_items(encode_chunk, chunks)
+        try:
+            yield from self._pool.map_items(encode_chunk, chunks)
+        except CellError as error:
+            raise build_scoring_error(error) from error
         training_check.report_findings(drift_check, warn)
 
     def _build_parser(self, rules: ValueRules) -> FeatureParser:

@@ -29,6 +29,19 @@ _MAX_VALUE_COUNT = 256  # distinct ones that are kept of each problem
 _MAX_LISTED_COUNT = 5
 _MAX_PROBLEM_COUNT = 60
 _ADVICE = re.compile(r"(?:; |\. )(?=[Pp]ass |If |convert |correct )")
+_MISSING_ADVICE = (
+    "if it means a missing value, pass --missing-value [COLUMN=]VALUE; if the line is a second "
+    "header, --header-rows 2; otherwise write the value as in the training files"
+)
+_MARK_ADVICE = "pass --decimal-mark '.' or ',', or for one column --decimal-mark COLUMN=MARK"
+_SCORING_ADVICE: dict[Cause, str] = {
+    "number": _MISSING_ADVICE,
+    "date": _MISSING_ADVICE,
+    "grouping": _MARK_ADVICE,
+    "decimal-mark": _MARK_ADVICE,
+    "label": "correct or remove such rows, or pass --header-rows 2 for a second header",
+    "type": "convert it",
+}
 
 ColumnParser = tuple[str, Callable[[Column], object]]  # a column's name, and what refuses its cells
 
@@ -169,6 +182,14 @@ def merge_problems(problems: Iterable[Problem]) -> list[Problem]:
             lows, highs = zip(first.weight_range, problem.weight_range, strict=True)
             first.weight_range = min(lows), max(highs)
     return list(merged.values())
+
+
+def build_scoring_error(error: CellError) -> CellError:
+    """Return error without the advice to pass an option that only `prepare` has."""
+    message = str(error)
+    if advice := _SCORING_ADVICE.get(error.cause):
+        message = f"{_ADVICE.split(message, maxsplit=1)[0]}; {advice}"
+    return CellError(message, error.column_name, error.is_invalid, error.cause)
 
 
 def build_sentinel_error(

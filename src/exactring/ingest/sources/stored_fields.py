@@ -11,6 +11,8 @@ from exactring.ingest.sources.arrow_types import is_byte_type
 from exactring.ingest.sources.listing import Source
 from exactring.ingest.values.periods import get_period_frequency
 
+_TIME_UNITS = "s", "ms", "us", "ns"
+
 
 def find_stored_fields(sources: Sequence[Source], names: Collection[str]) -> dict[str, pa.Field]:
     """Return the field of each of the normalized names that has one such type in all sources."""
@@ -32,6 +34,16 @@ def find_stored_fields(sources: Sequence[Source], names: Collection[str]) -> dic
 def _merge_fields(fields: Sequence[pa.Field]) -> pa.Field | None:
     first, frequency = fields[0], get_period_frequency(fields[0])
     are_equal = all(x.type == first.type and get_period_frequency(x) == frequency for x in fields)
+    types = [field.type for field in fields]
+    if (
+        not are_equal
+        and pa.uuid() in types
+        and all(x == pa.uuid() or is_byte_type(x) for x in types)
+    ):
+        are_uuids = all(item in (pa.uuid(), pa.uuid().storage_type) for item in types)
+        return pa.field(first.name, pa.uuid() if are_uuids else pa.large_binary())
+    if all(map(pa.types.is_duration, types)):
+        return max(fields, key=lambda field: _TIME_UNITS.index(field.type.unit))
     if all(is_byte_type(field.type) for field in fields):
         is_writable = are_equal and first.type != pa.binary_view()
         return first if is_writable else first.with_type(pa.large_binary())

@@ -61,6 +61,11 @@ class StoredFeatures(ParentFiles):
 
     def __init__(self, directory: Path) -> None:
         super().__init__(directory)
+        if self.manifest.format_version > 3:
+            raise InputError(
+                f"--preprocessing {directory} has format {self.manifest.format_version}, which "
+                "contradicts an earlier --format-version or --reader-version"
+            )
         self.notation = read_notation(self.directory)
         if self.manifest.format_version > 2 and not (self.directory / NOTATION_NAME).exists():
             raise InputError(
