@@ -148,10 +148,20 @@ def test_numpy_number_among_numpy_dates_is_refused_in_an_index_and_in_categories
             preparer.prepare_inputs(source)
 
 
-@pytest.mark.xfail(strict=True, reason="the items of a cell are not checked")
-def test_numpy_number_beside_a_numpy_date_in_one_cell_does_not_crash(tmp_path):
-    code = (
-        "import numpy as np; from exactring.ingest.sources.data_frames import convert_to_table; "
-        "convert_to_table({'a': [[np.datetime64(5, 's'), np.int64(7)]]})"
-    )
+def test_numpy_number_beside_a_numpy_date_in_nested_cells_is_refused(tmp_path):
+    code = """
+import numpy as np
+from exactring.ingest.sources.data_frames import convert_to_table
+day, number = np.datetime64(5, "s"), np.int64(7)
+for cells in (
+    [[day, number]],
+    [(day,), None, [number]],
+    [{"x": day}, {"x": number}],
+    [{"x": [[day], [number]]}],
+    [np.array([day, number], object)],
+    [[day], np.array([number])],
+):
+    assert list(convert_to_table({"a": cells})[1]) == ["a"], cells
+assert not convert_to_table({"a": [{"x": day, "y": number}]})[1]
+"""
     assert subprocess.run([sys.executable, "-c", code], cwd=tmp_path).returncode == 0

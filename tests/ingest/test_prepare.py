@@ -254,6 +254,28 @@ def test_identifiers_and_sentinels_get_a_warning(preparer):
     ]
 
 
+def test_identifier_warning_follows_the_values(preparer):
+    columns = build_loan_columns(200) | {
+        "coreloanid": [500_100_000 + 197 * index for index in range(200)],
+        "loannumber": [1 + index % 25 for index in range(200)],
+        "signed": [1_700_000_000 + 9973 * index for index in range(200)],
+    }
+    warnings = preparer.prepare_inputs(pa.table(columns)).warnings
+    assert [text.split(",")[0] for text in warnings] == [
+        "column 'coreloanid' looks like an identifier"
+    ]
+
+
+@pytest.mark.parametrize("positive_labels", [["-"], ["+"], []])
+def test_minus_sign_as_a_label_names_the_literal_value_option(preparer, positive_labels):
+    table = pa.table({"age": range(20, 60), "default": ["+", "-"] * 20})
+    with pytest.raises(InputError, match="--literal-value") as caught:
+        preparer.prepare_inputs(table, positive_labels=positive_labels)
+    assert "--exclude" not in str(caught.value).partition("suggested options")[2]
+    result = preparer.prepare_inputs(table, positive_labels=["-"], literal_values=["-"])
+    assert result.manifest.positive_count == 20
+
+
 def test_stored_preprocessing_is_reused_unchanged(preparer):
     first = preparer.prepare_inputs(pa.table(build_loan_columns()))
     directory, later = preparer.output, pa.table(build_loan_columns(50, seed=9))

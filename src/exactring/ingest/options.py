@@ -4,7 +4,6 @@ import codecs
 import functools
 import itertools
 import math
-import unicodedata
 from collections.abc import Iterable, Mapping, Sequence, Set
 from dataclasses import dataclass, field, fields, replace
 from numbers import Number
@@ -13,6 +12,7 @@ from typing import Any
 
 from exactring.datasets.manifest import DATASET_FORMAT_VERSIONS, PercentMode
 from exactring.errors import InputError
+from exactring.ingest.values.unicode_forms import fold_case, normalize_text
 
 DEFAULT_MIN_CATEGORY_COUNT = 2
 DEFAULT_MAX_CATEGORIES = 1 << 24
@@ -25,7 +25,7 @@ DEFAULT_READER_VERSION = 4
 @functools.lru_cache(maxsize=1 << 13)  # each call of Model.predict asks for every column
 def normalize_name(name: str) -> str:
     """Return the form in which column names are compared and stored."""
-    return unicodedata.normalize("NFC", name.strip().casefold())
+    return normalize_text(fold_case(name.strip()))
 
 
 @dataclass(frozen=True, kw_only=True)

@@ -8,6 +8,7 @@ from exactring.datasets.manifest import (
 )
 from exactring.errors import InputError
 from exactring.ingest.options import PrepareOptions, normalize_name
+from exactring.ingest.values.date_patterns import expand_date_format
 from exactring.ingest.values.dates import STRPTIME_EARLIEST_YEAR
 from exactring.ingest.values.text import THOUSANDS_OR_INTEGER, canonicalize_text
 
@@ -29,7 +30,10 @@ def build_value_rules(
     }
     items = [options.date_format] if isinstance(options.date_format, str) else options.date_format
     parts = (item.rpartition("=") for item in items or ())
-    formats = sorted({normalize_name(name) + sign + pattern for name, sign, pattern in parts})
+    expand = expand_date_format if format_version > 3 else str
+    formats = sorted(
+        {normalize_name(name) + sign + expand(pattern) for name, sign, pattern in parts}
+    )
     is_single = len(formats) == 1 and "=" not in formats[0]
     if format_version == 1 and (
         (formats and not is_single) or options.earliest_year not in (None, STRPTIME_EARLIEST_YEAR)

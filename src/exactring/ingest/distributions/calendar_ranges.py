@@ -34,9 +34,11 @@ def find_year_length(column: NumericColumn) -> float | None:
     """
     if column.kind == "date":
         return _DAYS_PER_YEAR
-    if not column.value_range:
-        return None
-    low, high = column.value_range
+    return find_range_year_length(*column.value_range) if column.value_range else None
+
+
+def find_range_year_length(low: float, high: float) -> float | None:
+    """Like find_year_length, for the numbers from low to high."""
     for scales, earliest_year, latest_year in (
         (_DIGIT_SCALES, _EARLIEST_YEAR, _LATEST_YEAR),
         (_EPOCH_SCALES, _EARLIEST_RECENT_YEAR, _LATEST_RECENT_YEAR),

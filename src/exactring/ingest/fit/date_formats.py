@@ -1,12 +1,11 @@
 """The --date-format to suggest for values that no built-in spelling reads."""
 
-import calendar
 import itertools
 import math
 import re
 from collections.abc import Iterator
-from typing import Any
 
+from exactring.ingest.values.date_patterns import NAMES_BY_DIRECTIVE
 from exactring.ingest.values.dates import (
     QUARTER_SPELLINGS,
     STRPTIME_EARLIEST_YEAR,
@@ -81,11 +80,6 @@ def _list_directives(token: str, is_quarter: bool) -> list[str]:
         return ["%y", *(["%q", "0%q"] if is_quarter else ["%m", "%d"])]
     if token.isdecimal():
         return _DIRECTIVES_BY_DIGIT_COUNT.get(len(token), [token]) + [token] * (int(token) == 0)
-    names: dict[str, Any] = {
-        "%b": calendar.month_abbr,
-        "%B": calendar.month_name,
-        "%a": calendar.day_abbr,
-        "%A": calendar.day_name,
-        "%q": [name.title() for names in QUARTER_SPELLINGS for name in names],
-    }
-    return [key for key in names if token.title() in names[key]] or [token.replace("%", "%%")]
+    names = NAMES_BY_DIRECTIVE | {"q": tuple(itertools.chain(*QUARTER_SPELLINGS))}
+    codes = [f"%{code}" for code in names if token.lower() in names[code]]
+    return codes or [token.replace("%", "%%")]

@@ -3,6 +3,8 @@
 import copy
 import itertools
 import sys
+from collections import defaultdict
+from collections.abc import ValuesView
 from datetime import datetime, time
 from numbers import Number
 from typing import Any, NamedTuple
@@ -10,7 +12,8 @@ from typing import Any, NamedTuple
 import numpy as np
 import pyarrow as pa
 
-CONVERSION_ERRORS = pa.ArrowException, TypeError, ValueError, OverflowError
+CONVERSION_ERRORS = pa.ArrowException, TypeError, ValueError, OverflowError, RecursionError
+_LIST_TYPES = list, tuple, set, ValuesView, np.ndarray
 
 
 class RangeIndex(NamedTuple):
@@ -56,13 +59,34 @@ def _check_numpy_scalars(cells: Any) -> None:
     """Raise TypeError for NumPy dates among NumPy numbers, on which Arrow crashes the process."""
     cells = getattr(getattr(cells, "dtype", None), "categories", cells)
     if isinstance(cells, list | tuple) or str(getattr(cells, "dtype", None)) == "object":
-        cell_types = dict.fromkeys(map(type, cells))
+        cell_types = _list_scalar_types(cells)
         for cell_type in cell_types if np.datetime64 in cell_types else ():
             # Arrow reads float64 as Python's float, whose NaN is a missing date.
             if issubclass(cell_type, np.number | np.bool_) and cell_type is not np.float64:
                 raise TypeError(
                     f"a value of type {cell_type.__name__} is among values of type datetime64"
                 )
+
+
+def _list_scalar_types(cells: Any) -> dict[type, None]:
+    """Return the types of cells in order, after checking what Arrow makes one child array of."""
+    cell_types = dict.fromkeys(map(type, cells))
+    if any(issubclass(item, _LIST_TYPES) for item in cell_types):
+        lists = (cell for cell in cells if isinstance(cell, _LIST_TYPES))
+        _check_numpy_scalars([item for cell in lists for item in _list_typical_items(cell)])
+    if any(issubclass(item, dict) for item in cell_types):
+        fields = defaultdict(list)
+        for name, item in (pair for x in cells if isinstance(x, dict) for pair in x.items()):
+            fields[name].append(item)
+        for items in fields.values():
+            _check_numpy_scalars(items)
+    return cell_types
+
+
+def _list_typical_items(cell: Any) -> Any:
+    if isinstance(cell, np.ndarray):
+        return cell.flat if cell.dtype == object else cell.flat[:1]
+    return cell
 
 
 def _list_columns(frame: Any) -> list[Any]:

@@ -15,6 +15,12 @@ import pyarrow.compute as pc
 from exactring.datasets.manifest import ValueRules
 from exactring.ingest.sources.arrow_types import SECONDS_PER_DAY
 from exactring.ingest.sources.chunk import Column, Mask, convert_to_numpy
+from exactring.ingest.values.date_patterns import (
+    MONTH_NAMES,
+    format_digits,
+    parse_iso_time,
+    parse_pattern,
+)
 from exactring.ingest.values.notation import Notation, ParseRules
 from exactring.ingest.values.numbers import FloatArray, match_pattern
 from exactring.ingest.values.text import (
@@ -26,13 +32,9 @@ from exactring.ingest.values.text import (
 )
 
 STRPTIME_EARLIEST_YEAR = 1969
-_MONTH_NAMES = (
-    *("january", "february", "march", "april", "may", "june", "july", "august"),
-    *("september", "october", "november", "december"),
-)
 _MONTHS = {"sept": "9"} | {
     spelling: str(number)
-    for number, name in enumerate(_MONTH_NAMES, start=1)
+    for number, name in enumerate(MONTH_NAMES, start=1)
     for spelling in (name, name[:3])
 }
 _INFINITIES = {"infinity": math.inf, "-infinity": -math.inf}
@@ -244,8 +246,8 @@ def match_missing_dates(texts: pa.Array, missing_values: tuple[str, ...], rules:
 def parse_format_fraction(text: str, formats: tuple[str, ...]) -> str | None:
     """Return the six digits that %f of one of formats finds in text, or None."""
     for date_format in (item for item in formats if "%f" in item):
-        with contextlib.suppress(ValueError, re.error):
-            return f"{datetime.strptime(text.strip(), date_format).microsecond:06}"
+        with contextlib.suppress(ValueError):
+            return f"{parse_pattern(text.strip(), date_format).microsecond:06}"
     return None
 
 
@@ -399,12 +401,12 @@ def _apply_format(
     if lacks_leading_zero(text, date_format):
         text = f"0{text}"
     for spelling in (text, f"{text} 00:00:00", f"{text}T00:00:00"):  # canonical text lacks midnight
-        with contextlib.suppress(ValueError, re.error):
+        with contextlib.suppress(ValueError):
             if reads_weeks and _is_week_format(date_format):
                 return _parse_week(spelling, date_format, earliest_year)
-            moment = datetime.strptime(spelling, date_format)
+            moment = parse_pattern(spelling, date_format)
             # strptime lets fields be short, so it would read the amount 200011 as %Y%m%d.
-            if text.isdecimal() and moment.strftime(date_format) != spelling:
+            if text.isdecimal() and format_digits(moment, date_format) != spelling:
                 return None
             if "%y" in date_format:
                 if earliest_year is None:  # 12/31/99 may be in 1999, 2099 or 9999
@@ -421,16 +423,16 @@ def _is_week_format(date_format: str) -> bool:
 def _parse_week(text: str, date_format: str, earliest_year: int | None) -> float:
     """Return the first day of a week, or raise ValueError. strptime needs a weekday for that."""
     if "%V" in date_format:
-        return _convert_to_seconds(datetime.strptime(f"{text} 1", f"{date_format} %u"))
+        return _convert_to_seconds(parse_pattern(f"{text} 1", f"{date_format} %u"))
     # As minutes, the weeks 0 to 53 are parsed without any effect on the year.
-    fields = datetime.strptime(text, re.sub("%[UW]", "%M", date_format))
+    fields = parse_pattern(text, re.sub("%[UW]", "%M", date_format))
     year, weekday = fields.year, "0" if "%U" in date_format else "1"
     if "%y" in date_format:
         if earliest_year is None:
             return math.nan
         year = _resolve_century(year, earliest_year)
     week_format = "%Y %U %w" if "%U" in date_format else "%Y %W %w"
-    start = datetime.strptime(f"{year:04} {fields.minute} {weekday}", week_format)
+    start = parse_pattern(f"{year:04} {fields.minute} {weekday}", week_format)
     return _convert_to_seconds(max(start, datetime(year, 1, 1)))
 
 
@@ -462,7 +464,7 @@ def _build_datetime(fields: dict[str, str | None], order: str | None) -> datetim
     if suffix := fields["suffix"]:
         hour = str(int(hour) % 12 + (12 if suffix.lower() == "pm" else 0))
     month, zone = _MONTHS.get(month.lower(), month), fields["zone"] or ""
-    return datetime.fromisoformat(f"{fields['year']}-{month:0>2}-{day:0>2}T{hour:0>2}:{rest}{zone}")
+    return parse_iso_time(f"{fields['year']}-{month}-{day}", f"{hour}:{rest}", zone)
 
 
 def _convert_to_seconds(moment: datetime) -> float:

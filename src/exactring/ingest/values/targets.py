@@ -4,11 +4,13 @@ import re
 from collections.abc import Sequence
 
 import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
 
 from exactring.ingest.sources.arrow_types import has_text_type
-from exactring.ingest.sources.chunk import Column
+from exactring.ingest.sources.chunk import Column, convert_to_mask
 from exactring.ingest.values.numbers import FloatArray, match_pattern, parse_numbers
-from exactring.ingest.values.text import encode_texts
+from exactring.ingest.values.text import DEFAULT_MISSING_VALUES, SPACES, encode_texts
 from exactring.job.arrays import MAX_SAMPLE_WEIGHT, UNIT_SAMPLE_WEIGHT, Bytes, Int32Array
 
 _BINARY_LABELS = {"0": 0, "1": 1, "false": 0, "true": 1, "no": 0, "yes": 1, "n": 0, "y": 1}
@@ -67,6 +69,15 @@ def _has_only_fixed_point_labels(column: Column) -> bool:
 
 
 def _refuse_labels(column: Column, labels: Bytes, positive_labels: Sequence[str]) -> None:
+    if has_text_type(column.cells):  # an exclusion of these rows would remove a whole class
+        classes = pa.array({"-", *positive_labels} & {*DEFAULT_MISSING_VALUES}, column.cells.type)
+        is_class = convert_to_mask(pc.is_in(pc.utf8_trim(column.cells, SPACES), classes))
+        column.refuse_rows(
+            is_class & (labels == _MISSING),
+            "which is read as a missing value, but every record needs a label. If it is one, pass "
+            "it to `prepare` as --literal-value=VALUE; if not, --exclude-value COLUMN= leaves such "
+            "rows out",
+        )
     column.refuse_rows(
         labels == _MISSING,
         "but every record needs a label; pass --exclude-value COLUMN= to leave such rows out. "

@@ -4,9 +4,8 @@ import contextlib
 import functools
 import math
 import re
-import unicodedata
 from collections.abc import Callable, Iterable
-from datetime import UTC, datetime
+from datetime import UTC
 from decimal import Decimal
 
 import msgspec
@@ -20,7 +19,9 @@ from exactring.datasets.stored_notation import StoredNotation
 from exactring.datasets.stored_schema import StoredSchema
 from exactring.ingest.sources.arrow_types import TICKS_PER_SECOND, has_text_type
 from exactring.ingest.sources.chunk import CellError, Column, convert_to_mask, convert_to_numpy
+from exactring.ingest.values.date_patterns import parse_iso_time
 from exactring.ingest.values.key_shapes import may_have_marks, split_by_shape
+from exactring.ingest.values.unicode_forms import normalize_text
 from exactring.job.arrays import Int32Array
 
 DEFAULT_MISSING_VALUES = (
@@ -49,7 +50,7 @@ _MAX_SECONDS = 10**12  # databases write an infinite date as one far beyond the 
 @functools.lru_cache(maxsize=1 << 15)  # each chunk has mostly the same keys
 def canonicalize_text(text: str) -> str:
     """Return text without differences that do not distinguish keys, and without line breaks."""
-    text = unicodedata.normalize("NFC", text.translate(_TO_PLAIN_SPACES)).strip(" ")
+    text = normalize_text(text.translate(_TO_PLAIN_SPACES)).strip(" ")
     if text.lower() in ("true", "false"):
         return text.lower()
     match = re.match(r"^(-?\d+)\.0+$", text, re.ASCII) or re.match(_MIDNIGHT, text, re.ASCII)
@@ -70,7 +71,7 @@ def canonicalize_key(text: str) -> str:
         return text
     zone = (clock["zone"] or "Z").replace("UTC", "Z")
     with contextlib.suppress(ValueError, OverflowError):
-        moment = datetime.fromisoformat(f"{clock['date'] or '2000-01-01'}T{clock['time']}{zone}")
+        moment = parse_iso_time(clock["date"] or "2000-01-01", clock["time"], zone)
         day, time = moment.astimezone(UTC).replace(tzinfo=None).isoformat().split("T")
         time += (clock["fraction"] or "").rstrip("0").rstrip(".")
         return f"{day} {time}".removesuffix(" 00:00:00") if clock["date"] else time

@@ -5,11 +5,13 @@ import re
 import numpy as np
 import pyarrow as pa
 
+from exactring.ingest.distributions.calendar_ranges import find_range_year_length
 from exactring.ingest.features import Float32Array
 from exactring.job.arrays import Int64Array
 
 _MIN_IDENTIFIER_VALUE_COUNT = 20
-_IDENTIFIER_NAME = re.compile(r"(.*[^a-z])?(id|uuid|key|index|no|nr)|(loan|account).?(id|number)")
+_MAX_COUNTER, _MIN_SERIAL_NUMBER = 100, 10**6
+_IDENTIFIER_NAME = re.compile(r"(.*[^a-z])?(id|uuid|key|index|no|nr)|(loan|account).?id")
 _PERSONAL_NAME = re.compile(
     r"(.*[^a-z])?(e-?mail|phone|mobile|ssn|iban|passport|address|(first|last|full|sur).?name"
     r"|(customer|client|borrower|member|loan|account).?(id|no|nr|number|name))([^a-z].*)?"
@@ -21,10 +23,20 @@ def is_numeric_identifier(name: str, values: Float32Array, counts: Int64Array) -
     """values are a sample's distinct values in increasing order, and counts has their counts."""
     if len(values) == 0 or not (values == np.floor(values)).all():
         return False
-    is_sequence = len(values) == counts.sum() == float(values[-1]) - float(values[0]) + 1
-    is_personal = _PERSONAL_NAME.fullmatch(name) and counts.sum() < 10 * len(values)
+    low, high, value_count = float(values[0]), float(values[-1]), counts.sum()
+    is_sequence = len(values) == value_count == high - low + 1
+    # Unlike amounts, serial numbers share their first digits.
+    is_serial = low >= _MIN_SERIAL_NUMBER and high < 1.1 * low
+    if year_length := find_range_year_length(low, high):  # times that span a day or more
+        is_serial &= 365 * (high - low) < year_length
+    is_counter = high <= _MAX_COUNTER and value_count > 2 * len(values)
+    is_personal = (
+        _PERSONAL_NAME.fullmatch(name) and value_count < 10 * len(values) and not is_counter
+    )
     is_long = len(values) >= _MIN_IDENTIFIER_VALUE_COUNT
-    return bool(_IDENTIFIER_NAME.fullmatch(name) or (is_long and (is_sequence or is_personal)))
+    return bool(
+        _IDENTIFIER_NAME.fullmatch(name) or (is_long and (is_sequence or is_serial or is_personal))
+    )
 
 
 def is_categorical_identifier(

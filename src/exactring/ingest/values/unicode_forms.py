@@ -1,0 +1,37 @@
+"""Normalization and case folding as in Unicode 14, whichever version this Python has.
+
+Unicode never changes either for an assigned character. So it suffices to leave alone the characters
+outside unicode-14.txt, which lists the assigned ranges of code points.
+"""
+
+import functools
+import re
+import unicodedata
+from collections.abc import Callable
+from pathlib import Path
+
+
+def normalize_text(text: str) -> str:
+    """Return the normal form C."""
+    return _convert_assigned(text, functools.partial(unicodedata.normalize, "NFC"))
+
+
+def fold_case(text: str) -> str:
+    return _convert_assigned(text, str.casefold)
+
+
+def is_assigned(text: str) -> bool:
+    return text.isascii() or bool(_compile_assigned_run().fullmatch(text))
+
+
+def _convert_assigned(text: str, convert: Callable[[str], str]) -> str:
+    if (converted := convert(text)) == text or text.isascii():
+        return converted
+    return _compile_assigned_run().sub(lambda run: convert(run[0]), text)
+
+
+@functools.cache
+def _compile_assigned_run() -> re.Pattern[str]:
+    content = Path(__file__).with_name("unicode-14.txt").read_text("ascii")
+    ranges = re.sub(r"(\w+)\s*", lambda code: rf"\U{code[1]:0>8}", content)
+    return re.compile(f"[{ranges}]+")
