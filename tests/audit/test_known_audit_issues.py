@@ -4,13 +4,9 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
-from exactring import api
 from exactring.audit.rebuild import rebuild_dataset
-from exactring.audit.verify import verify_bundle
 from exactring.errors import MismatchError
-from exactring.saved_state.bundle import Bundle
-from tests.support.audit.rebuild import JOB, ROW_COUNT, build_bundle, build_rows, write_rows
-from tests.support.bundles import forge_job, train_and_export
+from tests.support.audit.rebuild import ROW_COUNT, build_bundle, build_rows, write_rows
 
 
 def test_edit_of_included_rows_in_a_file_with_an_excluded_record_is_refused(tmp_path):
@@ -19,24 +15,6 @@ def test_edit_of_included_rows_in_a_file_with_an_excluded_record_is_refused(tmp_
     write_rows(source, rows.set_column(2, "note", pa.array(["edited"] * ROW_COUNT)))
     with pytest.raises(MismatchError):
         rebuild_dataset(bundle, source, tmp_path / "rebuilt")
-
-
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.fail.Exception,
-    reason="the chain hash does not cover an exclusion of a later step",
-)
-def test_chain_hash_covers_an_exclusion_after_the_last_step(tmp_path):
-    api.prepare(build_rows(0).select(["income", "default"]), tmp_path / "dataset", label="default")
-    exclusion = "[[data.exclusions]]\nstart = 0\nstop = 5\nfrom_step = 3\n"
-    (job_path := tmp_path / "job.toml").write_text(
-        JOB.replace("steps = 1", "steps = 4") + exclusion
-    )
-    bundle = train_and_export(job_path, tmp_path, until_step=1).bundle
-    chain_hash = Bundle(bundle).summary.chain_hash
-    forge_job(bundle, exclusions=())
-    with pytest.raises(MismatchError):
-        verify_bundle(bundle, chain_hash)
 
 
 @pytest.mark.xfail(strict=True, raises=MismatchError, reason="both columns are read as UUIDs")

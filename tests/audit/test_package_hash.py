@@ -9,8 +9,10 @@ import pytest
 
 from exactring import api
 from exactring.audit.verify import verify_bundle
+from exactring.cluster.run_reader import open_run
 from exactring.datasets.package import SIDECAR_NAMES
 from exactring.errors import MismatchError
+from exactring.saved_state.bundle import Bundle
 from exactring.saved_state.checksums import write_checksums
 from exactring.storage.commit_record import hash_content
 from tests.support.backups import flip_bit, train_job
@@ -177,3 +179,13 @@ def test_bundle_of_format_1_has_the_hash_of_its_files(directory, package_hash):
     list_sidecars(bundle / "preprocessing")[0].unlink()
     write_checksums(bundle)
     assert verify_bundle(bundle).package_hash != package_hash
+
+
+def test_backup_survives_one_damaged_copy_of_each_file_outside_the_dataset_hash(directory):
+    shutil.rmtree(directory / "dataset")
+    for blob_hash in open_run(directory / "backup").read_history().record.file_hashes:
+        flip_bit(directory / "backup/preprocessing" / blob_hash)
+    api.export(directory / "backup", directory / "last")
+    actual, expected = (Bundle(directory / name) for name in ("last", "bundle"))
+    assert actual.read_package() == expected.read_package()
+    assert actual.read_lineage() == expected.read_lineage() != b""

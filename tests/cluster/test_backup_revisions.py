@@ -255,5 +255,5 @@ def test_a_damaged_sidecar_of_the_coordinator_reaches_no_backup_and_no_reader(or
         for name in "ab":
             start_machine(stack, url, tmp_path / name)
         wait_for_status(url, lambda item: item.backup_step)
-        assert open_run(url).read_blob_part(name, 0) == expected.read_bytes()
+        assert open_run(url).read_blob_part(expected.name, 0) == expected.read_bytes()
     assert (tmp_path / "backup/preprocessing" / expected.name).read_bytes() == expected.read_bytes()

@@ -15,15 +15,16 @@ from exactring.audit.warm_start import read_warm_start, resolve_warm_start
 from exactring.cluster.coordinator.job_inputs import restore_run_settings
 from exactring.cluster.settings import Origin, ReplayedBundle, RunOptions, RunSettings
 from exactring.compat.job_loading import collect_value_exclusions, load_job
+from exactring.compat.run_packages import RecordConverter
 from exactring.datasets.bundle_files import SUMMARY_NAME, check_outside_bundles
 from exactring.datasets.lineage_revisions import encode_job_values
-from exactring.datasets.manifest import MANIFEST_NAME, hash_manifest, read_manifest
+from exactring.datasets.manifest import hash_manifest, read_manifest
 from exactring.datasets.package import Package, SidecarError, decode_package, read_dataset_package
 from exactring.datasets.remote_dataset import read_records_version
 from exactring.datasets.stored_exclusions import StoredExclusion, StoredExclusions
 from exactring.errors import InputError, MismatchError
 from exactring.ingest.training_counts import count_training_records
-from exactring.job.hashes import hash_job
+from exactring.job.hashes import hash_job, hash_job_settings
 from exactring.job.job_file import parse_job_file
 from exactring.job.spec import Job, JobPaths, hash_json
 from exactring.object_store import AccessDeniedError, S3Path, StoreUnavailableError, parse_path
@@ -180,11 +181,14 @@ def _find_stored_package(job: Job, run_directory: Path) -> tuple[Package | None,
     for directory in _list_coordinator_directories(run_directory):
         with suppress(OSError):  # the leader also asks the machines
             record = HistoryStore(directory).read_published_record()
-            if record and record.package_hash:
-                content = open_run_blobs(directory).read_blob(record.package_hash)
-                package = decode_package(content) if content else None
-                if package and package.files[MANIFEST_NAME] == job.data.dataset_hash:
-                    return package, record.job_hashes
+            if record is None or record.settings_hash != hash_job_settings(job):
+                continue
+            store = open_run_blobs(directory)
+            converter = RecordConverter(store.directory, store.read_blob)
+            if (blob_hash := converter.convert_record(record, job).package_hash) and (
+                content := converter.blobs.get(blob_hash) or store.read_blob(blob_hash)
+            ):
+                return decode_package(content), record.job_hashes
     return None, ()
 
 

@@ -9,7 +9,8 @@ from exactring.datasets.manifest import compute_max_vocabulary_bytes
 from exactring.datasets.package import SIDECAR_NAMES, encode_package, hash_package
 from exactring.datasets.record_set_files import list_exclusion_hashes, list_record_set_names
 from exactring.object_store import parse_path
-from exactring.storage.blob_store import Copy, open_run_blobs, read_parts
+from exactring.storage.backups.store import BackupStore
+from exactring.storage.blob_store import Copy, read_parts
 from exactring.storage.commit_record import CommitRecord, hash_content
 from exactring.storage.stored_paths import encode_paths
 
@@ -56,7 +57,7 @@ def list_input_copies(run: RunSettings, blob_hash: str) -> Iterator[Copy]:
     if content := collect_memory_blobs(run).get(blob_hash):
         yield [content]
     if run.resumed_backup:
-        yield open_run_blobs(run.resumed_backup).open_copy(blob_hash)
+        yield from BackupStore(run.resumed_backup).list_blob_copies(blob_hash)
     files = run.package.files if run.package else {}
     package_names = [name for name in files if files[name] == blob_hash]
     max_bytes = compute_max_vocabulary_bytes(sum(run.job.data.categorical_cardinalities))
@@ -66,4 +67,4 @@ def list_input_copies(run: RunSettings, blob_hash: str) -> Iterator[Copy]:
         for name in package_names or SIDECAR_NAMES:
             yield read_parts(directory / name, max_bytes)
     if run.options.backup_path:
-        yield open_run_blobs(parse_path(run.options.backup_path)).open_copy(blob_hash)
+        yield from BackupStore(parse_path(run.options.backup_path)).list_blob_copies(blob_hash)

@@ -344,7 +344,7 @@ class BackupReader(DirectoryReader):
         raise InputError(f"{self.directory} is a backup, not a run directory")
 
     def _list_stored_copies(self, blob_hash: str) -> list[Copy]:
-        return [self.store.blobs.open_copy(blob_hash)]
+        return self.store.list_blob_copies(blob_hash)
 
     def _read_stored_history(self, is_head_only: bool = False) -> _StoredHistory:
         history = self._history = self._convert_history(self.store.read_history())

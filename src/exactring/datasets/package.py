@@ -119,6 +119,8 @@ def read_dataset_package(directory: Path, dataset_hash: str | None = None) -> Pa
         if checksums and files.get(name) != checksums.files.get(name):
             problem = f"differs from {DATASET_CHECKSUMS_NAME}" if name in files else "is missing"
             raise _build_refusal(directory / name, problem)
+    if checksums is None and manifest.format_version > 1 and "notation.json" not in files:
+        raise _build_refusal(directory / "notation.json", "is missing")  # every release wrote it
     lineage = read_dataset_lineage(directory)
     if lineage and lineage.dataset_hash != files[MANIFEST_NAME]:
         lineage = None
@@ -145,6 +147,8 @@ def read_bundle_package(bundle: BundleFiles) -> Package:
         package = decode_package(bundle.read_file(prefix + PACKAGE_NAME))
     except DECODE_ERRORS as error:
         raise MismatchError(f"the package of {bundle.directory} is malformed: {error}") from error
+    if hash_package(package) != listed[PACKAGE_NAME]:
+        raise MismatchError(f"{bundle.directory / prefix / PACKAGE_NAME} is not in canonical form")
     actual = build_package(manifest, listed, None).files
     if names := sorted({name for name, _ in actual.items() ^ package.files.items()}):
         raise MismatchError(

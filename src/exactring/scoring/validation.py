@@ -6,7 +6,7 @@ import tempfile
 import threading
 import time
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager, suppress
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 from typing import IO
 
@@ -87,19 +87,23 @@ def validate_during_training(
 def _open_preprocessing(settings: RunSettings, run_directory: Path) -> Iterator[Path]:
     """Yield a copy of the run's package, which the dataset may no longer have."""
     require_dataset_hash(settings.job)
-    if settings.package is None:  # an earlier release resolved the job, and its store is down
-        with ClusterSource(run_directory).open_preprocessing(settings.job) as directory:
-            yield directory
-        return
-    with tempfile.TemporaryDirectory(prefix="exactring-") as temporary_name:
-        for name, blob_hash in settings.package.files.items():
-            copies = (
-                *list_directory_copies(run_directory, blob_hash),
-                *list_input_copies(settings, blob_hash),
-            )
-            if not write_verified(blob_hash, copies, Path(temporary_name, name)):
-                raise InputError(f"{name} in {settings.paths.dataset} is missing or was altered")
-        yield Path(temporary_name)
+
+    def copy_file(blob_hash: str, path: Path) -> bool:
+        copies = list_directory_copies(run_directory, blob_hash)
+        return write_verified(blob_hash, [*copies, *list_input_copies(settings, blob_hash)], path)
+
+    files = settings.package.files if settings.package else {}
+    with ExitStack() as stack:
+        directory = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="exactring-")))
+        names = [name for name in files if not copy_file(files[name], directory / name)]
+        if names or not files:
+            try:  # an earlier release has stored them under other names
+                source = ClusterSource(run_directory)
+                directory = stack.enter_context(source.open_preprocessing(settings.job))
+            except (ExactringError, OSError) as error:
+                message = f"the files {names} of {settings.paths.dataset} are missing or altered"
+                raise InputError(message) from error
+        yield directory
 
 
 def _store_rows(

@@ -11,10 +11,9 @@ from exactring.job.arrays import Bytes
 from exactring.job.spec import Job
 from exactring.object_store import StoreUnavailableError
 from exactring.storage.blob_store import BlobStore, Copy, ListCopies, read_parts
+from exactring.storage.directories.run_paths import BITMAP_DIRECTORY
 from exactring.system.files import create_directory
 from exactring.system.locks import LOCK_FILE, wait_for_lock
-
-BITMAP_DIRECTORY = "exclusions"
 
 
 def delete_cached_bitmaps(data_directory: Path) -> None:

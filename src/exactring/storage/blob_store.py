@@ -8,7 +8,6 @@ but it is not damage, so its error is raised if no other copy is intact.
 import hashlib
 import io
 import re
-import tempfile
 import time
 import zlib
 from collections.abc import Callable, Collection, Iterable, Iterator
@@ -74,12 +73,16 @@ def read_verified(blob_hash: str, copies: Iterable[Copy]) -> bytes | None:
 
 
 def write_verified(blob_hash: str, copies: Iterable[Copy], path: Path) -> bool:
-    """Replace path atomically by the first intact copy, and return whether there was one."""
-    return _write_first_intact(blob_hash, copies, lambda: _replace_file(path), MAX_BLOB_BYTES)
+    """Replace a local file atomically by the first intact copy; return whether there was one."""
+    create_directory(path.parent)
+    return _write_first_intact(blob_hash, copies, lambda: replace_durably(path), MAX_BLOB_BYTES)
 
 
 class BlobStore:
-    """The blobs in a local directory or below an s3:// path. Several processes may share it."""
+    """The blobs in a local directory or below an s3:// path. Several processes may share it.
+
+    Only import_blob writes to an object store.
+    """
 
     def __init__(self, directory: Path) -> None:
         self.directory = directory
@@ -95,7 +98,12 @@ class BlobStore:
 
     def has_blob(self, blob_hash: str) -> bool:
         """Return whether it is intact. Each version of its file is hashed once."""
-        return self._read_checksums(blob_hash) is not None
+        return self._read_checksums(self.get_path(blob_hash)) is not None
+
+    def list_missing_hashes(self, hashes: Iterable[str]) -> list[str]:
+        """Return those that are not intact. In an object store, it takes one listing."""
+        paths = {path.name: path for _, path in self._list_files()}
+        return [h for h in hashes if h not in paths or self._read_checksums(paths[h]) is None]
 
     def read_blob(self, blob_hash: str) -> bytes | None:
         if (content := read_verified(blob_hash, [self.open_copy(blob_hash)])) is None:
@@ -104,7 +112,7 @@ class BlobStore:
 
     def read_part(self, blob_hash: str, part_index: int) -> bytes | None:
         """Return a verified part; None if the blob is missing or damaged."""
-        if (checksums := self._read_checksums(blob_hash)) is None:
+        if (checksums := self._read_checksums(self.get_path(blob_hash))) is None:
             return None
         if part_index >= len(checksums):
             return b""
@@ -136,6 +144,15 @@ class BlobStore:
             raise read_error
         return is_written
 
+    def import_blob(self, source: "BlobStore", blob_hash: str) -> bool:
+        """Write the blob from a local store, and return False if it is not intact there."""
+        source._verified.pop(blob_hash, None)
+        if not isinstance(path := self.get_path(blob_hash), S3Path):
+            return write_verified(blob_hash, [source.open_copy(blob_hash)], path)
+        if is_intact := source.has_blob(blob_hash):
+            path.upload_file(source.get_path(blob_hash))
+        return is_intact
+
     def store_part(self, blob_hash: str, part_index: int, content: bytes) -> bool:
         """Append to a partial blob, and return False if that completes it with another hash.
 
@@ -151,20 +168,23 @@ class BlobStore:
             sync_file(file)
         if len(content) == PART_BYTES:
             return True
-        if self._compute_checksums(path, blob_hash) is None:
+        if (checksums := self._compute_checksums(path, blob_hash)) is None:
             path.unlink()
             return False
         path.replace(self.get_path(blob_hash))
         sync_directory(self.directory)
+        self._verified[blob_hash] = read_file_version(self.get_path(blob_hash)), checksums
         return True
 
     def list_intact_hashes(self) -> tuple[str, ...]:
         """Leave out the blobs that cannot be read now, so that a sender replaces them."""
-        hashes = []
+        hashes, known_hashes = [], set(self._verified)
         for blob_hash, path in self._list_files():
             with suppress(OSError):
                 if path.name == blob_hash and self.has_blob(blob_hash):
                     hashes.append(blob_hash)
+        if not known_hashes.issuperset(hashes):
+            sync_directory(self.directory)  # a writer may have died after its rename
         return tuple(hashes)
 
     def count_partial_parts(self) -> dict[str, int]:
@@ -201,8 +221,8 @@ class BlobStore:
             return []
         return [(match[1], path) for path in paths if (match := _FILE_NAME.fullmatch(path.name))]
 
-    def _read_checksums(self, blob_hash: str) -> list[int] | None:
-        path, verified = self.get_path(blob_hash), self._verified.get(blob_hash)
+    def _read_checksums(self, path: Path) -> list[int] | None:
+        blob_hash, verified = path.name, self._verified.get(path.name)
         try:
             version = read_file_version(path)
             if verified and verified[0] == version:
@@ -230,19 +250,6 @@ def open_run_blobs(directory: Path) -> BlobStore:
 
 def _measure_age_s(path: Path) -> float:
     return time.time() - path.stat().st_mtime_ns / 1e9
-
-
-@contextmanager
-def _replace_file(path: Path) -> Iterator[BinaryIO]:
-    if isinstance(path, S3Path):  # the upload must not begin before the hash is known
-        with tempfile.TemporaryDirectory(prefix="exactring-") as directory:
-            with open_output(source := Path(directory, path.name), "xb") as file:
-                yield file
-            path.upload_file(source)
-    else:
-        create_directory(path.parent)
-        with replace_durably(path) as file:
-            yield file
 
 
 def _write_first_intact(

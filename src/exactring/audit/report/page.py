@@ -132,6 +132,7 @@ def _build_hashes(facts: Facts) -> Iterator[Element]:
             "chain hash": head.chain_hash,
             "job hash": hash_job(facts.job),
             "dataset hash": facts.job.data.dataset_hash or "none: synthetic data",
+            "package hash": facts.status.package_hash,
             "warm start hash": facts.job.model.warm_start_hash,
             "SHA-256 of model.safetensors": verification and verification.model_sha256,
             "bundle hash": verification and verification.bundle_hash,

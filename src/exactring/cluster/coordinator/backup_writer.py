@@ -19,7 +19,6 @@ from exactring.cluster.coordinator.store_probe import StoreProbe
 from exactring.cluster.settings import CoordinatorSettings
 from exactring.errors import ExactringError
 from exactring.job.layout import STATE_BYTES_PER_VALUE, Layout
-from exactring.job.spec import Job
 from exactring.object_store import RequestRefusedError, StoreUnavailableError
 from exactring.storage.backups.shards import (
     ShardIndex,
@@ -29,9 +28,7 @@ from exactring.storage.backups.shards import (
 )
 from exactring.storage.backups.store import BackupStore
 from exactring.storage.backups.upload_owner import UploadOwner
-from exactring.storage.blob_store import read_verified
 from exactring.storage.commit_record import CheckpointId, CommitRecord, History
-from exactring.storage.referenced_blobs import list_referenced_blobs
 from exactring.system import failpoints
 from exactring.system.background import start_daemon_call
 
@@ -179,27 +176,10 @@ class BackupWriter:
         except (OSError, ExactringError) as error:  # the backup is only larger than it need be
             self._event_log.append("backup_cleanup_failed", {"reason": str(error)})
 
-    async def _copy_blobs(self, record: CommitRecord, job: Job) -> None:
-        """Write the blobs that the backup lacks, and read them back."""
-        store, list_copies = self._store, self._blobs.list_copies
-
-        def read_blob(blob_hash: str) -> bytes | None:
-            return read_verified(blob_hash, list_copies(blob_hash))
-
-        for item in await _call_in_thread(lambda: list_referenced_blobs(record, job, read_blob)):
-            await _call_in_thread(partial(self._copy_blob, item))
-        if blob_hash := await _call_in_thread(lambda: store.find_missing_blob(record, job)):
-            raise ExactringError(f"{store.blobs.get_path(blob_hash)} differs from what was written")
-
-    def _copy_blob(self, blob_hash: str) -> None:
-        if not self._store.blobs.restore_blob(blob_hash, self._blobs.list_copies(blob_hash)):
-            path = self._blobs.store.get_path(blob_hash)
-            raise ExactringError(f"{path} is missing or damaged; restart the coordinator")
-
     async def _write_metadata(self, history: History, archives: Collection[CheckpointId]) -> bool:
         """Write all but the checkpoints, read it back, and return whether a manifest was added."""
         store, record = self._store, history.record
-        await self._copy_blobs(record, history.job)
+        await _call_in_thread(lambda: self._blobs.copy_to_backup(store, history))
         await _call_in_thread(lambda: store.check_revision(record))
         with suppress(OSError):  # an unreadable file is replaced
             if await _call_in_thread(lambda: store.has_history(history, archives)):

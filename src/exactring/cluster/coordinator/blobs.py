@@ -1,13 +1,15 @@
 """A coordinator's blobs, which it repairs from its inputs. Every method but is_input blocks."""
 
 from contextlib import suppress
+from functools import partial
 
 from exactring.cluster.control.events import BlobsLoaded, LoadBlobs
 from exactring.cluster.run_blobs import list_input_copies, list_input_hashes
 from exactring.cluster.settings import CoordinatorSettings
 from exactring.compat.run_packages import RecordConverter
 from exactring.errors import ExactringError
-from exactring.storage.blob_store import Copy, request_parts
+from exactring.storage.backups.store import BackupStore
+from exactring.storage.blob_store import read_verified, request_parts
 from exactring.storage.commit_record import CommitRecord, History
 from exactring.storage.referenced_blobs import list_referenced_blobs
 
@@ -32,8 +34,18 @@ class CoordinatorBlobs:
             raise FileNotFoundError(f"{self.store.get_path(blob_hash)} is missing or damaged")
         return part
 
-    def list_copies(self, blob_hash: str) -> list[Copy]:
-        return [request_parts(lambda part_index: self.read_part(blob_hash, part_index))]
+    def read_blob(self, blob_hash: str) -> bytes | None:
+        return read_verified(blob_hash, [request_parts(partial(self.read_part, blob_hash))])
+
+    def copy_to_backup(self, backup: BackupStore, history: History) -> None:
+        """Raises ExactringError unless backup then has every blob of history."""
+        hashes = list_referenced_blobs(history.record, history.job, self.read_blob)
+        import_blobs = partial(backup.import_blobs, self.store, hashes, history.record.file_hashes)
+        for blob_hash in (missing_hashes := import_blobs()):
+            self._restore_blob(blob_hash)
+        for blob_hash in missing_hashes and import_blobs():
+            path = self.store.get_path(blob_hash)
+            raise ExactringError(f"{path} is missing or damaged; restart the coordinator")
 
     def load_blobs(self, action: LoadBlobs) -> BlobsLoaded:
         if part := action.part:

@@ -10,7 +10,7 @@ from aiohttp.typedefs import Handler
 from exactring.cluster.coordinator.blobs import CoordinatorBlobs
 from exactring.cluster.coordinator.driver import LeaderDriver, TermEndedError
 from exactring.datasets.package import decode_package
-from exactring.storage.blob_store import PART_BYTES, read_verified
+from exactring.storage.blob_store import PART_BYTES
 from exactring.storage.commit_record import EMPTY_HASH, list_revision_blobs
 
 LeaderHandler = Callable[[web.Request, LeaderDriver], Awaitable[web.StreamResponse]]
@@ -70,8 +70,7 @@ def build_file_routes(
         if blob_hash is None or blob_hash == EMPTY_HASH:
             return b""
         with suppress(OSError):
-            copies = blobs.list_copies(blob_hash)
-            if content := await asyncio.to_thread(read_verified, blob_hash, copies):
+            if content := await asyncio.to_thread(blobs.read_blob, blob_hash):
                 return content
         raise web.HTTPServiceUnavailable(text=f"the coordinator cannot read the file {blob_hash}")
 

@@ -7,6 +7,7 @@ import msgspec
 from exactring.cluster.run_blobs import collect_memory_blobs, list_input_copies, list_input_hashes
 from exactring.cluster.settings import RunOptions, RunSettings
 from exactring.datasets.package import decode_package, hash_package
+from exactring.datasets.regular_files import check_regular_file
 from exactring.errors import InputError
 from exactring.job.hashes import hash_job
 from exactring.job.spec import Job, RowMap
@@ -40,12 +41,7 @@ def store_job_inputs(run: RunSettings, store: BlobStore) -> None:
     ):
         is_stored = store.restore_blob(blob_hash, list_input_copies(run, blob_hash))
         if not is_stored and blob_hash not in sidecar_hashes:
-            files = run.package.files if run.package else {}
-            name = next((name for name in files if files[name] == blob_hash), "of the exclusions")
-            raise InputError(
-                f"the file {name} in {run.resumed_backup or run.paths.dataset} is missing or was "
-                f"altered: no copy has the SHA-256 {blob_hash}"
-            )
+            raise InputError(f"{_describe_missing_blob(run, blob_hash)}, and has no intact copy")
     if run.job_file_hash is None:
         return
     paths = run.paths
@@ -89,6 +85,18 @@ def restore_run_settings(
         is_restored=True,
         required_step=stored.resumed_step,
     )
+
+
+def _describe_missing_blob(run: RunSettings, blob_hash: str) -> str:
+    files = run.package.files if run.package else {}
+    name = next((name for name in files if files[name] == blob_hash), None)
+    if name is None or run.paths.dataset is None:
+        return f"the file {blob_hash} of the exclusions is missing or was altered"
+    try:
+        check_regular_file(run.paths.dataset / name)
+    except OSError as error:
+        return f"cannot read dataset file: {error}"
+    return f"dataset file {run.paths.dataset / name} was altered"
 
 
 def _get_path(store: BlobStore, job_file_hash: str) -> Path:

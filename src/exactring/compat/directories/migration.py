@@ -6,6 +6,7 @@ Readers need no conversion: histories and chunks are where they were.
 from collections.abc import Callable
 from pathlib import Path
 
+from exactring.compat.directories.cached_bitmaps import rename_cached_bitmaps
 from exactring.compat.directories.marker_files import convert_marker_files
 
 
@@ -15,4 +16,5 @@ def migrate_directory(directory: Path, delete_caches: Callable[[], None]) -> Non
     Each step writes nothing if it finds no old data, and can be repeated after a crash.
     delete_caches is called if the disk is full.
     """
+    rename_cached_bitmaps(directory)  # first, so that delete_caches finds them
     convert_marker_files(directory, delete_caches)

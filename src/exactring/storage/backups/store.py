@@ -31,7 +31,7 @@ from exactring.storage.backups.shards import (
     write_file,
 )
 from exactring.storage.backups.upload_owner import UploadOwner
-from exactring.storage.blob_store import open_run_blobs
+from exactring.storage.blob_store import BlobStore, Copy, open_run_blobs, read_verified
 from exactring.storage.commit_record import (
     EMPTY_HASH,
     CheckpointId,
@@ -51,7 +51,7 @@ from exactring.system.decoding import DECODE_ERRORS
 BACKUP_FORMAT_VERSION = 2  # the records of format 1 name no package
 RETAINED_MANIFEST_COUNT = 2  # a reader may still be loading the older one
 MANIFEST_TIMEOUT_S = 300.0  # after its ledger. A later manifest may find its shards deleted.
-_LEDGERS_NAME, _EVENTS_NAME = "ledgers", "events"
+_LEDGERS_NAME, _EVENTS_NAME, _SPARE_BLOBS_NAME = "ledgers", "events", "preprocessing-copies"
 _STEP_NAMES = {  # by directory name; any other name is of the user's own file
     CHECKPOINTS_NAME: re.compile(r"step-(\d{9,})"),
     _LEDGERS_NAME: re.compile(r"step-(\d{9,})-[0-9a-f]{64}\.jsonl"),
@@ -103,6 +103,8 @@ class BackupStore:
         self.directory = directory
         self.checkpoints = ShardStore(directory / CHECKPOINTS_NAME)
         self.blobs = open_run_blobs(directory)
+        # One damaged file must not cost a backup what no dataset can replace.
+        self.spare_blobs = BlobStore(directory / _SPARE_BLOBS_NAME)
         self._checks = self.checkpoints.content_checks
         self._is_claimed = False  # so files without a marker were written while it was emptied
 
@@ -204,7 +206,7 @@ class BackupStore:
         from exactring.datasets.lineage_revisions import find_removed_column  # loads NumPy
 
         values_hash = stored.record.values_hash
-        values = values_hash != EMPTY_HASH and self.blobs.read_blob(values_hash)
+        values = values_hash != EMPTY_HASH and self._read_blob(values_hash)
         if values and (column := find_removed_column(values, lineage)) and self.is_intact(stored):
             raise self._build_refusal(_describe_missing_value(column))
 
@@ -229,10 +231,31 @@ class BackupStore:
             if problem and self._is_newest_intact(manifest, manifests):
                 raise self._build_refusal(problem)
 
+    def list_blob_copies(self, blob_hash: str) -> list[Copy]:
+        return [store.open_copy(blob_hash) for store in (self.blobs, self.spare_blobs)]
+
+    def import_blobs(
+        self, source: BlobStore, hashes: Collection[str], spare_hashes: Collection[str]
+    ) -> list[str]:
+        """Write and read back the blobs that differ. Return those that source lacks too."""
+        missing_hashes = []
+        for store, expected in (self.blobs, hashes), (self.spare_blobs, spare_hashes):
+            differing = expected
+            with suppress(OSError):  # an unreadable file is replaced
+                differing = store.list_missing_hashes(expected) if expected else ()
+            for blob_hash in differing:
+                if not store.import_blob(source, blob_hash):
+                    missing_hashes.append(blob_hash)
+                elif not store.has_blob(blob_hash):
+                    raise ExactringError(
+                        f"{store.get_path(blob_hash)} differs from what was written"
+                    )
+        return missing_hashes
+
     def find_missing_blob(self, record: CommitRecord, job: Job) -> str | None:
         """Return the hash of a blob that an export of job needs, and that is absent or damaged."""
         hashes = list_referenced_blobs(record, job, self.blobs.read_blob)
-        return next(itertools.filterfalse(self.blobs.has_blob, hashes), None)
+        return next(iter(self.blobs.list_missing_hashes(hashes)), None)
 
     def write_events(self, events: bytes) -> None:
         """Store one coordinator's event log, under the time of its first well-formed event."""
@@ -349,8 +372,9 @@ class BackupStore:
             ):
                 return
             hashes.update(list_referenced_blobs(record, job, self.blobs.read_blob))
-        if 0 < manifest_count <= len(manifests):
-            self.blobs.collect_garbage(hashes, MANIFEST_TIMEOUT_S)
+        if hashes and manifest_count <= len(manifests):
+            for store in self.blobs, self.spare_blobs:
+                store.collect_garbage(hashes, MANIFEST_TIMEOUT_S)
 
     def _choose_kept_steps(self, steps: list[int]) -> list[int]:
         """Return the first of steps and the next intact ones; the first ones if too few are."""
@@ -421,12 +445,13 @@ class BackupStore:
         first, second = map(self._read_lineage, (expected, record))
         return find_missing_column(first, second) if first and second is not None else None
 
+    def _read_blob(self, blob_hash: str) -> bytes | None:
+        return read_verified(blob_hash, self.list_blob_copies(blob_hash))
+
     def _read_lineage(self, record: CommitRecord) -> bytes | None:
         if record.lineage_hash is None:
             return None
-        return (
-            b"" if record.lineage_hash == EMPTY_HASH else self.blobs.read_blob(record.lineage_hash)
-        )
+        return b"" if record.lineage_hash == EMPTY_HASH else self._read_blob(record.lineage_hash)
 
     def _list_manifests(self) -> list[tuple[int, int, Path]]:
         """Return the step, the number within that step and the path of each, in order."""

@@ -4,6 +4,7 @@ import re
 from pathlib import Path
 
 DIRECTORY_VERSION = 2
+BITMAP_DIRECTORY = "exclusions"
 HISTORY_DIRECTORY = "history"
 RUNS_DIRECTORY = "runs"
 _RUN_NAME_PATTERN = re.compile(r"([0-9a-f]{16,}|unknown)-[0-9a-f]{8}")
