@@ -52,7 +52,7 @@ class Problem(msgspec.Struct):
     cause: Cause = "other"
     row_count: int = 1
     is_first_row: bool = False  # whether it is only in the first row of a CSV file
-    values: dict[str, None] = dataclasses.field(default_factory=dict)  # in the order of the rows
+    values: dict[str, None] = msgspec.field(default_factory=dict)  # in the order of the rows
     weight_range: tuple[float, float] = (math.inf, 0)
 
 
