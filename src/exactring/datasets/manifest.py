@@ -36,7 +36,7 @@ RESERVED_CATEGORY_COUNT = 2
 MAX_TARGET_COUNT = 256
 
 ColumnKind = Literal["number", "date", "text"]
-KeyType = Literal["text", "integer", "number", "day", "instant"]
+KeyType = Literal["text", "integer", "day", "instant"]
 PercentMode = Literal["points", "fraction"]
 Level = Annotated[int, Meta(ge=-127, le=127)]
 Share = Annotated[float, Meta(ge=0, le=1)]
