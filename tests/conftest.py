@@ -26,7 +26,7 @@ def use_small_buffers(monkeypatch):
         "ingest.sources.arrow_reader.CHUNK_ROW_COUNT": 97,
         "ingest.fit.quantiles.MAX_SAMPLE_SIZE": 100,
         "ingest.fit.vocabularies.key_counts.MAX_PENDING_KEY_COUNT": 150,
-        "ingest.encode.records_file._MIN_SEALED_BYTES": 2000,
+        "compat.readers.fitting.records_file._MIN_SEALED_BYTES": 2000,
         "compat.readers.fitting.schema.INFERENCE_ROW_COUNT": 120,
         "datasets.pages.MAX_GROUP_COUNT": 3,
         "datasets.pages.FORMAT_3_MAX_GROUP_COUNT": 3,

@@ -7,7 +7,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
-from exactring.ingest.sources import notation_hashes
+from exactring.compat.readers import notation_hashes
 from exactring.ingest.sources.chunk import Column
 
 

@@ -16,7 +16,8 @@ from exactring.datasets.stored_lineage import (
 )
 from exactring.errors import MismatchError
 from exactring.ingest.options import normalize_name
-from exactring.job.spec import MAX_INDEX, Index, Job, JobPaths
+from exactring.ingest.rebuild.claims import decode_exclusion_options
+from exactring.job.spec import MAX_INDEX, Job, JobPaths
 from exactring.numerics.sampling.excluded_records import ExcludedRecords, collect_excluded_records
 from exactring.saved_state.bundle import PREPROCESSING_NAME, Bundle
 from exactring.system.decoding import DECODE_ERRORS
@@ -35,18 +36,6 @@ class Lineage(msgspec.Struct, frozen=True, kw_only=True):
     dataset: DatasetLineage | None = None
     parent: ParentBundle | None = None
     exclusions: StoredExclusions | UnsetType = UNSET  # by value, of the dataset and the job
-
-
-class RecordedFilter(msgspec.Struct, frozen=True):
-    column: str
-    value_count: int | None = None
-
-
-class ExclusionOptions(msgspec.Struct, frozen=True):
-    """The options of a DatasetLineage that `rebuild` checks instead of repeating."""
-
-    excluded_rows: list[tuple[Index, Index]] | str = ""  # earlier releases stored an array as text
-    excluded_filters: tuple[RecordedFilter, ...] = ()
 
 
 def collect_lineage(job: Job, paths: JobPaths, exclusions: StoredExclusions) -> bytes:
@@ -97,13 +86,6 @@ def decode_lineage(content: bytes, job: Job) -> Lineage:
     if lineage.dataset is not None:
         decode_exclusion_options(lineage.dataset)
     return lineage
-
-
-def decode_exclusion_options(lineage: DatasetLineage) -> ExclusionOptions:
-    try:  # not strictly, because earlier releases stored a NumPy integer as its text
-        return msgspec.convert(lineage.options, ExclusionOptions, strict=False)
-    except msgspec.ValidationError as error:
-        raise MismatchError(f"{LINEAGE_NAME} has invalid options: {error}") from error
 
 
 def read_excluded_records(bundle: Bundle, step: int = MAX_INDEX) -> ExcludedRecords:

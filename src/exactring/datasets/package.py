@@ -166,10 +166,9 @@ def decode_source_lineage(lineage: bytes) -> DatasetLineage | None:
 
 
 def _describe_training_files(lineage: DatasetLineage) -> TrainingFiles:
-    files = [(item.sha256, item.cell_hashes) for item in lineage.sources if item.sha256]
+    files = [(item.sha256, item.is_wholly_excluded) for item in lineage.sources if item.sha256]
     hashes = {file_hash for file_hash, _ in files}
-    # An included record has a label, which is one of the columns.
-    included = {file_hash for file_hash, cells in files if cells is None or cells.columns}
+    included = {file_hash for file_hash, is_excluded in files if not is_excluded}
     periods = {period for item in lineage.sources for period in list_time_partitions(item)}
     return TrainingFiles(
         hashes=tuple(sorted(hashes)),

@@ -2,12 +2,14 @@
 
 import re
 from pathlib import Path
-from typing import Any
+from typing import Any, Literal
 
 import msgspec
 
 from exactring.datasets.regular_files import read_regular_file
+from exactring.datasets.stored_keys import ExclusionCount
 from exactring.errors import InputError
+from exactring.job.spec import Index
 from exactring.system.decoding import DECODE_ERRORS
 
 LINEAGE_NAME = "lineage.json"
@@ -19,7 +21,7 @@ _TIME_PARTITION = re.compile(
 
 
 class CellHashes(msgspec.Struct, frozen=True, kw_only=True):
-    """The hashes of the values of a source's included records (docs/reference/data-formats.md)."""
+    """Reader version 4's hashes of the values of a source's included records."""
 
     used: str  # the weight, and the features that are numbers or dates
     columns: dict[str, tuple[str, str]] = {}  # each other column's values, and its notation
@@ -27,20 +29,51 @@ class CellHashes(msgspec.Struct, frozen=True, kw_only=True):
     digits: dict[str, str] = {}  # by column: what float32 omits of its large numbers
 
 
+class RangeHashes(msgspec.Struct, frozen=True, kw_only=True):
+    """The hashes of the cells of all included records (docs/reference/data-formats.md)."""
+
+    range_stops: list[Index]  # each range of records starts at the previous stop
+    columns: dict[str, bytes]  # an entry for each range
+
+
+class TableSnapshot(msgspec.Struct, frozen=True, kw_only=True):
+    """A version of a table, which provided source_count sources from first_source on."""
+
+    format: Literal["delta", "iceberg"]
+    location: str
+    snapshot_id: str
+    first_source: Index
+    source_count: Index
+
+
 class SourceRecord(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     name: str
     byte_count: int | None = None  # of a file
     sha256: str | None = None  # of a file
-    row_count: int | None = None  # of an in-memory table
-    cell_hashes: CellHashes | None = None  # from reader version 4 on, if any record is excluded
+    row_count: Index | None = None  # before format 4, only of an in-memory table
+    records: tuple[Index, Index] | None = None  # format 4: the range of its global indices
+    included_count: Index | None = None  # format 4
+    cell_hashes: CellHashes | None = None  # of reader version 4, if any record is excluded
+
+    @property
+    def is_wholly_excluded(self) -> bool:
+        if self.cell_hashes is not None:
+            return not self.cell_hashes.columns  # an included record has a label
+        return self.included_count == 0
 
 
-class DatasetLineage(msgspec.Struct, frozen=True, kw_only=True):
+class DatasetLineage(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     dataset_hash: str
     exactring_version: str
     sources: list[SourceRecord]  # in the order of their rows
     options: dict[str, Any]  # the fields of PrepareOptions
     dialect: dict[str, Any]  # the fields of Dialect
+    # The following are from format 4 on.
+    snapshots: tuple[TableSnapshot, ...] = ()
+    keeps_blank_rows: bool = False  # whether `rebuild` read CSV rows of bare separators as records
+    exclusion_counts: tuple[ExclusionCount, ...] = ()
+    erased_key_counts: dict[str, Index] = {}  # by column, the vocabulary keys that lost their rows
+    cell_hashes: RangeHashes | None = None
 
 
 def read_dataset_lineage(directory: Path) -> DatasetLineage | None:

@@ -1,102 +1,52 @@
-"""The record of the files and options that a dataset was made from. No hash covers it."""
+"""The record of the files and options that a dataset was made from. The dataset hash omits it."""
 
 import dataclasses
 import hashlib
 import json
 import numbers
-import os
-import threading
 from collections.abc import Iterable, Mapping, Sequence
 from importlib.metadata import version
-from typing import Self
 
 import msgspec
 import numpy as np
 
 from exactring.datasets.stored_lineage import (
-    CellHashes,
+    LINEAGE_NAME,
     DatasetLineage,
     SourceRecord,
     redact_source,
 )
-from exactring.errors import InputError
 from exactring.ingest.options import ColumnFilter, Dialect, PrepareOptions
-from exactring.ingest.sources.listing import Inputs, Source, list_sources
-from exactring.system.background import ThreadExecutor
-
-_HASH_THREAD_COUNT = 2
-_READ_BYTES = 8 << 20
+from exactring.ingest.sources.file_hashes import SourceHasher
+from exactring.ingest.sources.listing import Inputs, list_sources
+from exactring.system.files import write_durably
 
 
-class LineageRecorder:
-    """Hashes the files of sources in the background, while `prepare` reads them too."""
+def build_lineage(
+    dataset_hash: str, sources: Sequence[SourceRecord], options: PrepareOptions, dialect: Dialect
+) -> DatasetLineage:
+    filters = list(map(describe_filter, options.excluded_filters))
+    lifted = [text.partition("=")[0] for text in options.lifted_exclusions]
+    return DatasetLineage(
+        dataset_hash=dataset_hash,
+        exactring_version=version("exactring"),
+        sources=list(sources),
+        options=vars(options) | {"excluded_filters": filters, "lifted_exclusions": lifted},
+        dialect=dataclasses.asdict(dialect),
+    )
 
-    def __init__(self, sources: Sequence[Source]) -> None:
-        self._sources = sources
-        self._is_closed = threading.Event()
-        self._executor = ThreadExecutor(_HASH_THREAD_COUNT, "lineage")
-        self._records = [self._executor.submit(self._describe_source, item) for item in sources]
 
-    def __enter__(self) -> Self:
-        return self
-
-    def __exit__(self, *_: object) -> None:
-        self._is_closed.set()
-        self._executor.shutdown(cancel_futures=True)
-
-    def list_records(self) -> list[SourceRecord]:
-        """Wait for the hashes, and return one record for each source."""
-        return [future.result() for future in self._records]
-
-    def encode_lineage(
-        self,
-        dataset_hash: str,
-        options: PrepareOptions,
-        dialect: Dialect,
-        cell_hashes: Sequence[CellHashes] = (),
-    ) -> bytes:
-        """Wait for the hashes, and return the content of LINEAGE_NAME."""
-        records = self.list_records()
-        for index, hashes in enumerate(cell_hashes):
-            records[index] = msgspec.structs.replace(records[index], cell_hashes=hashes)
-        filters = list(map(describe_filter, options.excluded_filters))
-        lifted = [text.partition("=")[0] for text in options.lifted_exclusions]
-        dialect_fields = dataclasses.asdict(dialect)
-        if not dialect.reads_bytes_as_uuids:  # `rebuild` of an earlier release refuses the key
-            del dialect_fields["reads_bytes_as_uuids"]
-        lineage = DatasetLineage(
-            dataset_hash=dataset_hash,
-            exactring_version=version("exactring"),
-            sources=records,
-            options=vars(options) | {"excluded_filters": filters, "lifted_exclusions": lifted},
-            dialect=dialect_fields,
-        )
-        text = json.dumps(
-            msgspec.to_builtins(lineage, enc_hook=_encode_option), indent=2, ensure_ascii=False
-        )
-        return f"{text}\n".encode(errors="replace")  # a path in the options may not be UTF-8
-
-    def _describe_source(self, source: Source) -> SourceRecord:
-        if source.table is not None:
-            return SourceRecord(name=source.name, row_count=source.table.num_rows)
-        digest, byte_count = hashlib.sha256(), 0
-        buffer = np.empty(_READ_BYTES, np.uint8).data  # zeroing it would hold the GIL
-        try:
-            with source.open_file(buffering=0) as file:
-                while not self._is_closed.is_set() and (size := file.readinto(buffer)):
-                    digest.update(buffer[:size])
-                    byte_count += size
-        except OSError as error:
-            raise InputError(f"cannot read {source.name}: {error}") from error
-        source.check_version()
-        name = os.fsencode(str(source.path.absolute())).decode(errors="backslashreplace")
-        return SourceRecord(name=name, byte_count=byte_count, sha256=digest.hexdigest())
+def write_lineage(directory: Path, lineage: DatasetLineage) -> None:
+    document = msgspec.to_builtins(lineage, enc_hook=_encode_option)
+    text = json.dumps(document, indent=2, ensure_ascii=False)
+    # A path in the options may not be UTF-8.
+    write_durably(directory / LINEAGE_NAME, f"{text}\n".encode(errors="replace"))
 
 
 def hash_sources(inputs: Inputs) -> list[SourceRecord]:
     """Return the records of the files and tables of inputs, without partition values."""
-    with LineageRecorder(list_sources(inputs, lambda _: None)) as recorder:
-        return list(map(redact_source, recorder.list_records()))
+    with SourceHasher(list_sources(inputs, lambda _: None)) as hasher:
+        return list(map(redact_source, hasher.list_records()))
 
 
 def _encode_option(value: object) -> object:

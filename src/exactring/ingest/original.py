@@ -11,6 +11,7 @@ from exactring.datasets.stored_exclusions import (
     StoredExclusion,
     StoredExclusions,
 )
+from exactring.datasets.stored_lineage import CellHashes
 from exactring.datasets.stored_notation import CellReading, ExclusionReading, StoredNotation
 from exactring.errors import InputError
 from exactring.ingest.sources.chunk import Chunk, Mask
@@ -37,6 +38,9 @@ class RowChecker(Protocol):
 
     def finish_checks(self, directory: Path) -> None:
         """directory has the manifest and the key files of the rebuilt dataset."""
+
+    def check_cell_hashes(self, hashes: list[CellHashes]) -> None:
+        """hashes has an item for each source."""
 
 
 class OriginalDataset(NamedTuple):

@@ -3,7 +3,6 @@
 import dataclasses
 import os
 from collections import deque
-from collections.abc import Callable
 from pathlib import Path
 
 import msgspec
@@ -34,7 +33,7 @@ from exactring.datasets.manifest import (
 from exactring.datasets.package import write_dataset_checksums
 from exactring.datasets.stored_distributions import DISTRIBUTIONS_NAME, encode_distributions
 from exactring.datasets.stored_exclusions import StoredExclusions
-from exactring.datasets.stored_lineage import LINEAGE_NAME, CellHashes
+from exactring.datasets.stored_lineage import CellHashes
 from exactring.datasets.stored_notation import NOTATION_NAME, copy_date_rules, encode_notation
 from exactring.engines.parallel import OrderedPool
 from exactring.errors import InputError
@@ -47,12 +46,13 @@ from exactring.ingest.fit.checks.kind_checks import UncertainKindError
 from exactring.ingest.fit.checks.label_leaks import report_label_leaks
 from exactring.ingest.fit.labels import check_classes
 from exactring.ingest.fit.weight_rounding import WeightRounding
-from exactring.ingest.lineage import LineageRecorder
+from exactring.ingest.lineage import build_lineage, write_lineage
 from exactring.ingest.options import Dialect, PrepareOptions, normalize_name, resolve_dialect
 from exactring.ingest.original import OriginalDataset
 from exactring.ingest.plan.duplicate_files import check_duplicate_files
 from exactring.ingest.prepare import PrepareResult
 from exactring.ingest.sources.chunk import CellError
+from exactring.ingest.sources.file_hashes import SourceHasher
 from exactring.ingest.sources.listing import Inputs, list_sources
 from exactring.ingest.value_rules import build_value_rules
 from exactring.object_store import parse_path
@@ -82,13 +82,11 @@ def prepare_dataset(
     dialect: Dialect | None = None,
     worker_count: int | None = None,
     original: OriginalDataset | None = None,
-    check_cell_hashes: Callable[[list[CellHashes]], None] = lambda _: None,
 ) -> PrepareResult:
     """Encode inputs: a path, an Arrow table or a data frame, or a sequence of those.
 
     output_directory appears complete or not at all. An existing dataset with another hash, or any
     other content, is never overwritten. With original, another hash raises MismatchError.
-    check_cell_hashes receives those of the sources, if they have any, before the dataset appears.
     """
     dialect = resolve_dialect(dialect, options)
     warnings: set[str] = set()
@@ -121,7 +119,7 @@ def prepare_dataset(
     with (
         stage_dataset(parse_path(output_directory)) as root,
         OrderedPool(worker_count) as pool,
-        LineageRecorder(sources if format_version > 1 else ()) as recorder,
+        SourceHasher(sources if format_version > 1 else ()) as file_hasher,
     ):
         if dialect.reader_version > 3 and original is None:
             check_duplicate_files(sources, options.label, dialect, rules, pool)
@@ -169,9 +167,14 @@ def prepare_dataset(
             if is_erasable and dialect.reader_version > 3:
                 is_absent = original is not None and original.row_form == "absent"
                 hasher = IncludedCellHasher(data, sources, dialect, manifest, directory, is_absent)
-                check_cell_hashes(hashes := hasher.hash_sources())
-            lineage = recorder.encode_lineage(hash_manifest(manifest), options, dialect, hashes)
-            write_durably(directory / LINEAGE_NAME, lineage)
+                hashes = hasher.hash_sources()
+                if original is not None:
+                    original.checker.check_cell_hashes(hashes)
+            records = file_hasher.list_records()
+            for index, item in enumerate(hashes):
+                records[index] = replace(records[index], cell_hashes=item)
+            lineage = build_lineage(hash_manifest(manifest), records, options, dialect)
+            write_lineage(directory, lineage)
         package_hash = write_dataset_checksums(directory)
     return PrepareResult(
         hash_manifest(manifest),

@@ -1,12 +1,13 @@
 """UUID columns that Polars saved as plain bytes, for Dialect.reads_bytes_as_uuids."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from dataclasses import replace
 
 import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.parquet as pq
 
+from exactring.ingest.options import normalize_name
 from exactring.ingest.sources.arrow_types import apply_logical_type, is_byte_type
 from exactring.ingest.sources.chunk import Chunk
 from exactring.ingest.sources.listing import Source
@@ -14,23 +15,23 @@ from exactring.ingest.sources.listing import Source
 _UUID_BYTES = 16
 
 
-def has_byte_column(source: Source) -> bool:
-    """Return whether source is a readable Parquet file with a column of plain bytes."""
+def list_byte_columns(source: Source) -> list[str]:
+    """Return the normalized names of the columns of plain bytes in a readable Parquet file."""
     if source.format != "parquet":
-        return False
+        return []
     try:
         with source.open_file(buffering=0) as file:
-            return any(map(is_byte_type, pq.read_schema(file).types))
+            return [normalize_name(x.name) for x in pq.read_schema(file) if is_byte_type(x.type)]
     except (OSError, UnicodeError, pa.ArrowException):  # its reader reports that
-        return False
+        return []
 
 
-def load_uuid_chunk(load_chunk: Callable[[], Chunk]) -> Chunk:
-    """Return the result of load_chunk, with each column of only 16-byte cells as UUID texts."""
+def load_uuid_chunk(load_chunk: Callable[[], Chunk], text_names: Collection[str]) -> Chunk:
+    """Return the result of load_chunk, with each other column of 16-byte cells as UUID texts."""
     chunk = load_chunk()
     table = chunk.table
     for index, cells in enumerate(table.columns):
-        if is_byte_type(cells.type):
+        if is_byte_type(cells.type) and table.column_names[index] not in text_names:
             lengths = pc.binary_length(cells.cast(pa.large_binary()))
             if pc.all(pc.equal(lengths, _UUID_BYTES)).as_py():
                 texts = apply_logical_type(cells, "UUID")

@@ -1,5 +1,6 @@
 """From the inputs that a user names to an ordered list of files and in-memory tables."""
 
+import io
 import itertools
 import os
 import re
@@ -56,6 +57,8 @@ class Source:
     # The same for those that the conversion altered, which reader versions 1 to 3 accept.
     altered_columns: dict[str, str] = field(default_factory=dict)
     is_data_frame: bool = False  # so the pandas metadata of table describes its present rows
+    sha256: str | None = None  # of this version of the file, if `rebuild` has hashed it
+    content: bytes | None = field(default=None, repr=False)  # in the task that has downloaded it
 
     @property
     def suffix(self) -> str:
@@ -69,6 +72,8 @@ class Source:
         return path
 
     def open_file(self, buffering: int = -1) -> Any:
+        if self.content is not None:
+            return io.BufferedReader(io.BytesIO(self.content))
         return self.path.open("rb", buffering)
 
     def check_version(self) -> None:

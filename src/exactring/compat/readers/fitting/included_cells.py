@@ -12,6 +12,7 @@ import msgspec
 import numpy as np
 
 from exactring.compat.readers.fitting.prepare_input import PrepareInput
+from exactring.compat.readers.notation_hashes import serialize_notation
 from exactring.compat.readers.table_reader import TableReader
 from exactring.datasets.bitmaps import get_bitmap_name, open_bitmap
 from exactring.datasets.manifest import ColumnKind, Manifest
@@ -27,7 +28,6 @@ from exactring.ingest.sources.cell_hashes import (
 )
 from exactring.ingest.sources.chunk import Chunk
 from exactring.ingest.sources.listing import Source
-from exactring.ingest.sources.notation_hashes import serialize_notation
 from exactring.ingest.sources.request import ReadRequest
 from exactring.ingest.values.dates import parse_dates
 from exactring.ingest.values.numbers import parse_numbers

@@ -9,6 +9,7 @@ import numpy as np
 from msgspec import UNSET
 
 from exactring.compat.readers.fitting.passes import Passes
+from exactring.compat.readers.fitting.records_file import RecordsFile
 from exactring.datasets.manifest import (
     INDEX_NAME,
     RECORDS_NAME,
@@ -21,7 +22,6 @@ from exactring.datasets.pages import pack_records, plan_pages
 from exactring.ingest.distributions.sample_indices import choose_sample_indices, take_sample
 from exactring.ingest.encode.encoder import Encoder
 from exactring.ingest.encode.part_commit import write_bitmap
-from exactring.ingest.encode.records_file import RecordsFile
 from exactring.ingest.fit.checks.label_leaks import SAMPLE_ROW_COUNT
 from exactring.ingest.keys.selected_records import SelectedRecords
 from exactring.ingest.scan.parsed_rows import ParsedRows

@@ -7,7 +7,6 @@ from pathlib import Path
 import msgspec
 import numpy as np
 
-from exactring.audit.source_pairing import Pairing
 from exactring.compat.readers.exclusions.carried_exclusions import (
     StoredMatcher,
     find_selecting_items,
@@ -26,16 +25,14 @@ from exactring.datasets.stored_exclusions import (
     StoredExclusions,
     list_dataset_items,
 )
-from exactring.datasets.stored_lineage import LINEAGE_NAME, CellHashes
+from exactring.datasets.stored_lineage import CellHashes
 from exactring.errors import InputError, MismatchError
 from exactring.ingest.options import PrepareOptions, normalize_name
 from exactring.ingest.original import IncludedRows
+from exactring.ingest.rebuild.claims import build_retained_error, build_unerased_error
+from exactring.ingest.rebuild.pairing import Pairing
 from exactring.ingest.sources.chunk import Chunk, Mask
 from exactring.numerics.sampling.excluded_records import ExcludedRecords
-
-
-class FalseLineageError(MismatchError):
-    """The rows have the dataset hash and contradict the lineage, so no other pairing can help."""
 
 
 class LineageChecker:
@@ -150,23 +147,14 @@ class LineageChecker:
             if column in self._point_range_columns:
                 self.variant_records.setdefault(column, index)
                 continue
-            raise FalseLineageError(
-                f"{LINEAGE_NAME} has an exclusion on column {column!r} that selects record "
-                f"{index}, but neither the dataset nor the job excludes it"
-            )
+            raise build_retained_error(column, index, is_skipped=False)
         for index, column in sorted(self._job_only_records):
             if column not in self._point_range_columns:
-                raise FalseLineageError(
-                    f"{LINEAGE_NAME} has an exclusion of `prepare` on column {column!r} that "
-                    f"selects record {index}, but only the job excludes it"
-                )
+                raise build_retained_error(column, index, is_skipped=True)
         altered_names = self._visited_names - self._editable_names
         for record, source, is_identical in self._pairing:
             if source and not is_identical and source.name in altered_names:
-                raise MismatchError(
-                    f"{source.name} does not have SHA-256 {record.sha256}, although `prepare` "
-                    "excluded none of its records"
-                )
+                raise build_unerased_error(source, record.sha256)
 
     def check_cell_hashes(self, hashes: list[CellHashes]) -> None:
         """hashes has an item for each file of the pairing that was not deleted."""

@@ -1,5 +1,6 @@
 """Which input file of `rebuild` stands for which source file of a lineage."""
 
+import dataclasses
 import itertools
 import os
 from collections import defaultdict
@@ -9,7 +10,7 @@ from typing import NamedTuple
 
 from exactring.datasets.stored_lineage import LINEAGE_NAME, SourceRecord, redact_source
 from exactring.errors import MismatchError
-from exactring.ingest.lineage import LineageRecorder
+from exactring.ingest.sources.file_hashes import SourceHasher, get_file_size
 from exactring.ingest.sources.listing import (
     Inputs,
     Source,
@@ -18,6 +19,7 @@ from exactring.ingest.sources.listing import (
     restore_name,
 )
 from exactring.object_store import parse_path
+from exactring.system.resources import count_available_cores
 
 # A lineage hides partition values, so several files may fit, and each choice costs a `prepare`.
 MAX_PAIRING_COUNT = 32
@@ -35,7 +37,7 @@ _Choice = dict[int, int]  # by the index of a record, that of a file
 
 class SourceMatcher:
     def __init__(self, records: Sequence[SourceRecord], inputs: Inputs, is_editable: bool) -> None:
-        """is_editable says whether the dataset has excluded records, which may have been erased."""
+        """With is_editable, a file with another hash may stand for a record."""
         paths = list(map(parse_path, [inputs] if isinstance(inputs, str | os.PathLike) else inputs))
         files = {item.name: item for path in paths for item in list_all_files(path)}
         named, byte_counts = set(map(str, paths)), {record.byte_count for record in records}
@@ -44,10 +46,10 @@ class SourceMatcher:
         self._files = [
             item
             for name, item in files.items()
-            if name in tables or _read_size(item) in byte_counts
+            if name in tables or get_file_size(item) in byte_counts
         ]
-        with LineageRecorder(self._files) as recorder:
-            self._actual = list(map(redact_source, recorder.list_records()))
+        with SourceHasher(self._files, count_available_cores()) as hasher:
+            self._actual = list(map(redact_source, hasher.list_records()))
         expected_hashes = {record.sha256 for record in records}
         self._substitutes = [
             index
@@ -167,11 +169,8 @@ class SourceMatcher:
                 f"{source.name} has {actual.byte_count} bytes, but {LINEAGE_NAME} has "
                 f"{record.byte_count} for its hash"
             )
+        source = dataclasses.replace(source, sha256=actual.sha256)
         return PairedSource(record, restore_name(source, record.name), True)
-
-
-def _read_size(source: Source) -> int:
-    return source.version[1] if isinstance(source.version, tuple) else source.path.stat().st_size
 
 
 def _count_common_parts(left: str, right: str) -> int:

@@ -1,0 +1,185 @@
+"""The attempts to rebuild a dataset of formats 2 and 3, whose lineage has no counts of rows."""
+
+import itertools
+from collections import Counter
+from collections.abc import Iterator
+from typing import get_args
+
+import msgspec
+
+from exactring.compat.readers.lineage_checks import LineageChecker
+from exactring.datasets.manifest import Manifest
+from exactring.datasets.stored_exclusions import StoredExclusions, list_dataset_items
+from exactring.datasets.stored_lineage import DatasetLineage
+from exactring.datasets.stored_notation import StoredNotation, read_notation
+from exactring.errors import MismatchError
+from exactring.ingest.options import Dialect, normalize_name
+from exactring.ingest.original import ExcludedRowForm, OriginalDataset
+from exactring.ingest.rebuild.claims import (
+    Claims,
+    count_rows,
+    decode_exclusion_options,
+    describe_substitute,
+    describe_unchecked_column,
+    keep_blank_rows,
+    list_dialects,
+)
+from exactring.ingest.rebuild.pairing import PairedSource, Pairing
+
+# A lineage without these keys is from reader version 1, and each of its lines was a record.
+_UNVERSIONED_DIALECT = {"reader_version": 1, "footer_rows": 0}
+
+
+def upgrade_lineage(lineage: DatasetLineage, manifest: Manifest) -> DatasetLineage:
+    """Return lineage with the options as this release would record them."""
+    options = dict(lineage.options)
+    # Earlier releases stored a NumPy number as its text, which is inexact for a float32.
+    if isinstance(options.get("weight_scale"), str):
+        options["weight_scale"] = manifest.preprocessing.rules.weight_scale or 1.0
+    dialect = _UNVERSIONED_DIALECT | lineage.dialect
+    return msgspec.structs.replace(lineage, options=options, dialect=dialect)
+
+
+class FrozenVerifier:
+    """One attempt, in which the files have this form. notation replaces the one that they show."""
+
+    def __init__(
+        self,
+        claims: Claims,
+        pairing: Pairing,
+        form: ExcludedRowForm,
+        notation: StoredNotation | None,
+    ) -> None:
+        self.claims, self._pairing = claims, pairing
+        # A bundle of an earlier release has no job_items, so its job may have any item on a key.
+        self._unattributed_columns = {
+            key.name
+            for key in claims.manifest.key_columns
+            if claims.has_job_exclusions and not key.kind
+        }
+        self._checker = checker = LineageChecker(
+            pairing,
+            claims.options,
+            claims.exclusions,
+            [item.column for item in decode_exclusion_options(claims.lineage).excluded_filters],
+            claims.excluded,
+            claims.skipped,
+            form == "absent",
+            self._unattributed_columns,
+            self._list_point_range_columns(),
+        )
+        stored, exclusions = read_notation(claims.directory), self._remove_job_items()
+        readings = stored.cell_readings or None, stored.exclusion_readings or None
+        self.original = OriginalDataset(
+            claims.lineage.dataset_hash,
+            claims.excluded,
+            exclusions,
+            checker,
+            form,
+            notation,
+            *readings,
+        )
+
+    @property
+    def is_finished(self) -> bool:
+        return self._checker.is_finished
+
+    def list_warnings(self) -> list[str]:
+        """Return what a success does not prove."""
+        checker, edited = self._checker, (item for item in self._pairing if not item.is_identical)
+        warnings = [describe_substitute(item, self._describe_rows(item)) for item in edited]
+        warnings += map(describe_unchecked_column, sorted(checker.unchecked_columns))
+        warnings += [
+            f"an exclusion on column {name!r} would select record {index} in `prepare`, but not as "
+            "a job compares the dataset's keys; that record is not excluded"
+            for name, index in checker.missed_records.items()
+        ]
+        warnings += [
+            f"an excluded value of column {name!r} selects record {index}, but may have been "
+            "given as a range, which selects no variants; that record is not excluded"
+            for name, index in checker.variant_records.items()
+        ]
+        return warnings
+
+    def _describe_rows(self, item: PairedSource) -> str:
+        if item.source and (names := self._checker.unproved_columns.get(item.source.name)):
+            return (
+                f"gives the same encoded records, but the columns {names} were edited, or "
+                "converted by the tool that saved it"
+            )
+        if (hashes := item.record.cell_hashes) and hashes.has_unused:
+            return "has other bytes, and the same included records"
+        return "has other bytes, and gives the same encoded records"
+
+    def _list_point_range_columns(self) -> set[str]:
+        """Reader version 3 applied a range like AB..AB as a range, but stored it as a value."""
+        items = self.claims.exclusions.items
+        if self.claims.dialect.reader_version > 3:
+            return set()
+        if self.claims.options.preprocessing is None and _is_rebuilt(
+            self.claims
+        ):  # its filters are unknown
+            return {item.column for item in items}
+        filters = decode_exclusion_options(self.claims.lineage).excluded_filters
+        counts = Counter(normalize_name(x.column) for x in filters if x.value_count is None)
+        return set(counts - Counter(item.column for item in items if item.kind == "range"))
+
+    def _remove_job_items(self) -> StoredExclusions:
+        """Return those of the bundle's exclusions that its dataset had.
+
+        A cold start had exclusions only on the columns of its filters.
+        """
+        items, recorded = (
+            list_dataset_items(self.claims.exclusions),
+            decode_exclusion_options(self.claims.lineage),
+        )
+        if self.claims.options.preprocessing is None and not _is_rebuilt(self.claims):
+            filter_columns = {normalize_name(item.column) for item in recorded.excluded_filters}
+            job_columns = self._unattributed_columns - filter_columns
+            items = tuple(item for item in items if item.column not in job_columns)
+        return msgspec.structs.replace(self.claims.exclusions, items=items, job_items=msgspec.UNSET)
+
+
+def list_frozen_attempts(
+    claims: Claims, pairing: Pairing, worker_count: int | None
+) -> Iterator[tuple[Dialect, FrozenVerifier]]:
+    """Yield each way to read the files of pairing."""
+    forms: list[ExcludedRowForm] = ["unchanged"]
+    notations: list[StoredNotation | None] = [None]
+    # The recorded files of a dataset from `rebuild` may already have been erased.
+    if not all(item.is_identical for item in pairing) or _is_rebuilt(claims):
+        forms, stored = (
+            _list_row_forms(claims, pairing, worker_count),
+            read_notation(claims.directory),
+        )
+        if stored.date_orders or stored.decimal_mark == ",":  # erased records may have shown it
+            notations.append(stored)
+    for dialect, notation, form in itertools.product(
+        list_dialects(claims, pairing), notations, forms
+    ):
+        verifier = FrozenVerifier(claims, pairing, form, notation)
+        yield keep_blank_rows(dialect) if form == "blank" else dialect, verifier
+
+
+def _list_row_forms(
+    claims: Claims, pairing: Pairing, worker_count: int | None
+) -> list[ExcludedRowForm]:
+    """Return the forms that fit the count of rows. Raises MismatchError if none does."""
+    sources, records = [item.source for item in pairing if item.source], claims.excluded
+    count, padded_count = (sum(count_rows(claims, sources, x, worker_count)) for x in (False, True))
+    counts = count, padded_count, count + records.record_count - records.included_count
+    fits = (item == records.record_count for item in counts)
+    if not (forms := list(itertools.compress(get_args(ExcludedRowForm), fits))):
+        raise MismatchError(
+            f"the files have {count} rows, but the dataset has {records.record_count} records, of "
+            f"which `prepare` excluded {records.record_count - records.included_count}; the files "
+            "must keep each included record, and either all or none of the excluded rows"
+        )
+    return forms
+
+
+def _is_rebuilt(claims: Claims) -> bool:
+    """The lineage of a dataset from `rebuild` names no exclusion for its excluded records."""
+    recorded = decode_exclusion_options(claims.lineage)
+    has_excluded_records = claims.excluded.included_count < claims.excluded.record_count
+    return has_excluded_records and not (recorded.excluded_filters or recorded.excluded_rows)

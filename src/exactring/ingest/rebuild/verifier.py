@@ -1,0 +1,199 @@
+"""One attempt to rebuild a dataset of format 4, and its checks. They raise MismatchError."""
+
+import itertools
+from collections.abc import Iterator, Mapping, Sequence
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from exactring.datasets.manifest import Manifest, hash_manifest
+from exactring.datasets.stored_lineage import LINEAGE_NAME, SourceRecord
+from exactring.errors import MismatchError
+from exactring.ingest.cells.hash_trees import RANGE_ENTRY, summarize_tree
+from exactring.ingest.cells.split_hashes import InputHashes
+from exactring.ingest.keys.job_keys import match_job_items
+from exactring.ingest.options import Dialect, normalize_name
+from exactring.ingest.rebuild.cell_comparison import (
+    Difference,
+    clip_differences,
+    describe_differences,
+    find_differences,
+)
+from exactring.ingest.rebuild.claims import (
+    Claims,
+    FalseLineageError,
+    build_retained_error,
+    build_unerased_error,
+    count_rows,
+    decode_exclusion_options,
+    describe_substitute,
+    describe_unchecked_column,
+    keep_blank_rows,
+    list_dialects,
+)
+from exactring.ingest.rebuild.pairing import Pairing
+from exactring.ingest.rebuild.record_indices import RecordLocator, SourceLayout
+
+
+class RebuildVerifier:
+    def __init__(self, claims: Claims, pairing: Pairing, locator: RecordLocator) -> None:
+        self.claims, self.locator, self._pairing = claims, locator, pairing
+        self.is_finished = False  # if so, a later InputError concerns the output and not the rows
+        self._differences: list[Difference] = []
+
+    def check_input(self, hashes: InputHashes) -> InputHashes:
+        """Compare the result of the scan. Returns it with the records that each file stands for."""
+        present = [(item, item.source) for item in self._pairing if item.source]
+        layouts, sources = self.locator.layouts, []
+        for (item, source), layout, actual in zip(present, layouts, hashes.sources, strict=True):
+            counts = layout.row_count, item.record.included_count
+            if (actual.row_count, actual.included_count) != counts:
+                raise MismatchError(
+                    f"{source.name} has {actual.row_count} rows with {actual.included_count} "
+                    f"included records, expected {counts[0]} with {counts[1]}"
+                )
+            sources.append(replace(actual, records=item.record.records))
+        assert (expected := self.claims.lineage.cell_hashes) is not None
+        actual_hashes = summarize_tree(hashes.cells, expected.range_stops)
+        self._differences = find_differences(expected, actual_hashes)
+        for (record, _, is_identical), source in present:
+            differences = [] if is_identical else self._list_differences(record)
+            is_erasable = record.included_count != len(_get_records(record))
+            if edits := [item for item in differences if item.is_edit or not is_erasable]:
+                raise MismatchError(self._describe_edits(edits))
+            if not (is_identical or is_erasable):
+                raise build_unerased_error(source, record.sha256)
+        return hashes._replace(sources=sources)
+
+    def check_dataset(
+        self, directory: Path, manifest: Manifest, retained_records: Mapping[str, int]
+    ) -> None:
+        """directory has manifest and its key files.
+
+        retained_records has, by column, an included record that an exclusion of `prepare` selects.
+        """
+        claims = self.claims
+        if (dataset_hash := hash_manifest(manifest)) != claims.lineage.dataset_hash:
+            cause = f"; {describe_differences(self._differences)} differ" * bool(self._differences)
+            raise MismatchError(
+                f"the rows have dataset hash {dataset_hash}, but the bundle has "
+                f"{claims.lineage.dataset_hash}{cause}"
+            )
+        self.is_finished = True
+        for column, index in sorted(retained_records.items(), key=lambda item: item[1]):
+            raise build_retained_error(
+                column, index, claims.skipped.build_mask(index, index + 1)[0]
+            )
+        job_items = claims.exclusions.job_items or ()
+        for column in sorted({item.column for item in job_items}):
+            for start, is_match in match_job_items(directory, column, job_items):
+                is_match &= ~claims.skipped.build_mask(start, start + len(is_match))
+                if is_match.any():
+                    raise build_retained_error(column, start + int(is_match.argmax()), False)
+
+    def list_warnings(self) -> list[str]:
+        """Return what a success does not prove."""
+        warnings = []
+        for item in (item for item in self._pairing if not item.is_identical):
+            finding = "has other bytes, and the same included records"
+            if differences := self._list_differences(item.record):
+                finding = (
+                    f"gives the same encoded records, but {describe_differences(differences)} were "
+                    "edited, or converted by the tool that saved it"
+                )
+            warnings.append(describe_substitute(item, finding))
+        filters = decode_exclusion_options(self.claims.lineage).excluded_filters
+        names = {normalize_name(item.column) for item in filters}
+        names -= set(self.claims.exclusions.list_column_names())
+        return warnings + list(map(describe_unchecked_column, sorted(names)))
+
+    def _list_differences(self, record: SourceRecord) -> list[Difference]:
+        records = _get_records(record) if record.included_count else range(0)
+        return clip_differences(self._differences, records.start, records.stop)
+
+    def _describe_edits(self, edits: Sequence[Difference]) -> str:
+        """A range may span several files without their hash, and then names each of them."""
+        found = [x for x in self._differences if any(_has_difference(x, edit) for edit in edits)]
+        names, differences = [], []
+        for record, source, is_identical in self._pairing:
+            records = _get_records(record)
+            if source and not is_identical and record.included_count:
+                clipped = clip_differences(found, records.start, records.stop)
+                names, differences = names + [source.name] * bool(clipped), differences + clipped
+        others = f" or one of {len(names) - 3} more files" * (len(names) > 3)
+        return (
+            f"{' or '.join(names[:3])}{others} has included records with other cells than its "
+            f"original had: {describe_differences(differences)} differ; erase only the excluded "
+            "records, with a tool that keeps all other values and columns"
+        )
+
+
+def list_attempts(
+    claims: Claims, pairing: Pairing, worker_count: int | None
+) -> Iterator[tuple[Dialect, RebuildVerifier]]:
+    """Yield each way to read the files of pairing."""
+    _check_lineage(claims)
+    locator = _locate_records(claims, pairing, worker_count)
+    for dialect in list_dialects(claims, pairing):
+        verifier = RebuildVerifier(claims, pairing, locator)
+        yield keep_blank_rows(dialect) if locator.keeps_blank_rows else dialect, verifier
+
+
+def _has_difference(outer: Difference, inner: Difference) -> bool:
+    return outer.column == inner.column and outer.start <= inner.start < outer.stop
+
+
+def _get_records(record: SourceRecord) -> range:
+    return range(*record.records or (0, 0))
+
+
+def _check_lineage(claims: Claims) -> None:
+    """Raises FalseLineageError unless the lineage's ranges and counts fit the manifest."""
+    sources, hashes = claims.lineage.sources, claims.lineage.cell_hashes
+    record_count, stops = claims.manifest.record_count, hashes.range_stops if hashes else []
+    bounds = [*(bound for item in sources for bound in item.records or (1, 0)), record_count]
+    included_count = sum(item.included_count or 0 for item in sources)
+    if bounds != sorted(bounds) or included_count != claims.excluded.included_count:
+        raise FalseLineageError(
+            f"the records of the sources in {LINEAGE_NAME} are not the dataset's"
+        )
+    sizes = set(map(len, hashes.columns.values())) if hashes else set()
+    is_ascending = all(start < stop for start, stop in itertools.pairwise([0, *stops]))
+    if (
+        not is_ascending
+        or stops[-1:] != [record_count]
+        or sizes != {len(stops) * RANGE_ENTRY.itemsize}
+    ):
+        raise FalseLineageError(f"the cell_hashes in {LINEAGE_NAME} do not fit {record_count=}")
+
+
+def _locate_records(claims: Claims, pairing: Pairing, worker_count: int | None) -> RecordLocator:
+    """A file's count of rows shows whether its excluded records were deleted, or only blanked."""
+    for record, source, _ in pairing:
+        if source is None and record.included_count:
+            raise MismatchError(f"{record.name!r} had {record.included_count} included records")
+    present = [(item, item.source) for item in pairing if item.source]
+    edited, messages = [source for item, source in present if not item.is_identical], []
+    for keeps_blank_rows in sorted({claims.lineage.keeps_blank_rows, True}):
+        counts = iter(count_rows(claims, edited, keeps_blank_rows, worker_count))
+        layouts, rank = [], 0
+        for (record, _, is_identical), source in present:
+            row_count = (record.row_count or 0) if is_identical else next(counts)
+            records, included_count = _get_records(record), record.included_count or 0
+            if row_count not in (len(records), included_count):
+                messages.append(
+                    f"{source.name} has {row_count} rows, but its original had {len(records)} "
+                    f"records, of which `prepare` excluded {len(records) - included_count}; a file "
+                    "must keep each included record, and either all or none of the excluded rows"
+                )
+                break
+            is_complete = row_count == len(records)
+            layouts.append(SourceLayout(records.start, 0, rank, row_count, is_complete))
+            rank += included_count
+        else:
+            stop_index = claims.manifest.record_count
+            for index, layout in reversed(list(enumerate(layouts))):
+                layouts[index] = layout._replace(stop_index=stop_index)
+                stop_index = layout.first_index if layout.row_count else stop_index
+            return RecordLocator(claims.excluded, layouts, keeps_blank_rows)
+    raise MismatchError(messages[0])
