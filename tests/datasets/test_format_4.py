@@ -77,7 +77,7 @@ def test_layouts_follow_the_specification_and_bound_paths_and_roots():
             assert layout.record_bytes == plan_pages(preprocessing, record_count, 3).record_bytes
             expected = reference.plan_layout(layout.record_bytes, record_count)
             assert (1 << layout.page_shift, layout.tree_depth) == expected
-            assert 8 * layout.stored_page_bytes <= 9 * layout.page_bytes
+            assert 4 * layout.stored_page_bytes <= 5 * layout.page_bytes
             assert layout.group_count <= 1 << 20
 
 

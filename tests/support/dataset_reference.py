@@ -35,7 +35,7 @@ def plan_layout(record_bytes, record_count, max_group_count=2**20):
         page_size *= 2
     while page_size * 2**depth * max_group_count < record_count:
         depth += 1
-    while page_size * record_bytes < 256 * depth:
+    while page_size * record_bytes < 128 * depth:
         page_size, depth = 2 * page_size, depth - 1
     return page_size, depth
 

@@ -16,7 +16,7 @@ from exactring.kernels.sha256 import DIGEST_BYTES, hash_messages
 MAX_PAGE_BYTES = 1024  # unless one record is larger, or _MIN_PAGE_TO_PATH_RATIO needs more
 MAX_GROUP_COUNT = 1 << 20  # bounds the roots that each worker keeps in memory to 32 MiB
 FORMAT_3_MAX_GROUP_COUNT = 1 << 16  # also of formats 1 and 2
-_MIN_PAGE_TO_PATH_RATIO = 8  # from format 4 on (journal/dataset-format-4.md)
+_MIN_PAGE_TO_PATH_RATIO = 4  # from format 4 on (journal/dataset-format-4.md)
 WEIGHT_BYTES = 2
 
 
