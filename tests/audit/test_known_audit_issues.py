@@ -17,7 +17,6 @@ def test_edit_of_included_rows_in_a_file_with_an_excluded_record_is_refused(tmp_
         rebuild_dataset(bundle, source, tmp_path / "rebuilt")
 
 
-@pytest.mark.xfail(strict=True, raises=MismatchError, reason="both columns are read as UUIDs")
 def test_erasure_may_save_a_uuid_as_bytes_beside_texts_of_16_bytes(tmp_path):
     keys = pa.array([bytes([200 + index] * 16) for index in range(ROW_COUNT)], pa.uuid())
     codes = pa.array([b"%016d" % index for index in range(ROW_COUNT)])

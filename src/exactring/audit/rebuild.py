@@ -85,9 +85,10 @@ def _try_pairing(
     except (InputError, MismatchError) as error:
         return _classify_error(error, has_dataset_hash=False)
     for dialect, verifier in readings:
+        original = verifier.original if isinstance(verifier, FrozenVerifier) else verifier
         try:
             result = prepare_dataset(
-                sources, output_directory, claims.options, dialect, worker_count, verifier
+                sources, output_directory, claims.options, dialect, worker_count, original
             )
         except (InputError, MismatchError) as error:
             failures.append(_classify_error(error, verifier.is_finished))

@@ -2,12 +2,11 @@
 
 import dataclasses
 import os
-from collections.abc import Callable
 from pathlib import Path
 
+from exactring.compat.readers.original import OriginalDataset
 from exactring.compat.readers.schema_conversion import convert_notation
 from exactring.datasets.manifest import Manifest, read_manifest
-from exactring.datasets.stored_lineage import CellHashes
 from exactring.datasets.stored_notation import read_notation
 from exactring.datasets.stored_schema import StoredSchema, read_schema
 from exactring.engines.engine import LocalEngine
@@ -17,9 +16,9 @@ from exactring.ingest import prepare
 from exactring.ingest.encode.new_rows import InputEncoder
 from exactring.ingest.fit.vocabularies.stored import StoredVocabularies
 from exactring.ingest.options import Dialect, PrepareOptions, resolve_dialect
-from exactring.ingest.original import OriginalDataset
 from exactring.ingest.parent import ParentPackage
 from exactring.ingest.parent_files import ParentFiles
+from exactring.ingest.rebuild.verifier import RebuildVerifier
 from exactring.ingest.sources.listing import Inputs
 from exactring.object_store import parse_path
 
@@ -33,21 +32,22 @@ def prepare_dataset(
     options: PrepareOptions,
     dialect: Dialect | None = None,
     worker_count: int | None = None,
-    original: OriginalDataset | None = None,
-    check_cell_hashes: Callable[[list[CellHashes]], None] = lambda _: None,
+    original: OriginalDataset | RebuildVerifier | None = None,
 ) -> prepare.PrepareResult:
     """Encode inputs with the reader that dialect and options.format_version select."""
     dialect = _choose_reader(resolve_dialect(dialect, options), options.format_version)
     if dialect.reader_version <= _LAST_FROZEN_READER_VERSION:
         from exactring.compat.readers import prepare as frozen_prepare
 
+        assert not isinstance(original, RebuildVerifier)
         return frozen_prepare.prepare_dataset(
-            inputs, output_directory, options, dialect, worker_count, original, check_cell_hashes
+            inputs, output_directory, options, dialect, worker_count, original
         )
+    assert not isinstance(original, OriginalDataset)
     parent = open_parent(parse_path(options.preprocessing)) if options.preprocessing else None
     with LocalEngine(worker_count) as engine:
         output = parse_path(output_directory)
-        return prepare.prepare_dataset(inputs, output, options, dialect, engine, parent)
+        return prepare.prepare_dataset(inputs, output, options, dialect, engine, parent, original)
 
 
 def open_parent(directory: Path) -> ParentPackage:

@@ -34,6 +34,7 @@ class RangeHashes(msgspec.Struct, frozen=True, kw_only=True):
 
     range_stops: list[Index]  # each range of records starts at the previous stop
     columns: dict[str, bytes]  # an entry for each range
+    has_ignored_columns: bool = False  # false without exclusions, or if they cannot be read
 
 
 class TableSnapshot(msgspec.Struct, frozen=True, kw_only=True):

@@ -107,10 +107,11 @@ class FeatureParser:
             for name in (*numeric_kinds, *categorical_names)
         }
 
-    def parse_chunk(self, chunk: Chunk) -> Features:
+    def parse_chunk(self, chunk: Chunk, unrounded: dict[str, FloatArray] | None = None) -> Features:
+        """unrounded receives the values of each numeric column before they become float32."""
         types = dict(zip(chunk.table.schema.names, chunk.table.schema.types, strict=True))
         categorical_fields = self._parse_keys(chunk, types)
-        values, extremes = self._parse_values(chunk, types)
+        values, extremes = self._parse_values(chunk, types, unrounded)
         return Features(values, *categorical_fields, extremes)
 
     def _parse_keys(
@@ -138,7 +139,7 @@ class FeatureParser:
         )
 
     def _parse_values(
-        self, chunk: Chunk, types: dict[str, pa.DataType]
+        self, chunk: Chunk, types: dict[str, pa.DataType], unrounded: dict[str, FloatArray] | None
     ) -> tuple[Float32Array, NDArray[np.float64]]:
         names = list(self.numeric_kinds)
         values = allocate_array((len(names), chunk.row_count), np.float32)
@@ -155,6 +156,8 @@ class FeatureParser:
         ):
             stacked = stacked.reshape(len(columns), -1)
             _round_values(stacked, columns, values)
+            if unrounded is not None:
+                unrounded.update(zip((names[index] for index in columns), stacked, strict=True))
             extremes[0, columns] = np.fmin.reduce(stacked, axis=1, initial=np.nan)
             extremes[1, columns] = np.fmax.reduce(stacked, axis=1, initial=np.nan)
         return values, extremes.clip(-_MAX_VALUE, _MAX_VALUE)

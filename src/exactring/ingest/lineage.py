@@ -6,6 +6,7 @@ import json
 import numbers
 from collections.abc import Iterable, Mapping, Sequence
 from importlib.metadata import version
+from pathlib import Path
 
 import msgspec
 import numpy as np

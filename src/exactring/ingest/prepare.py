@@ -11,32 +11,40 @@ from contextlib import nullcontext
 from pathlib import Path
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from exactring.datasets.manifest import Manifest, hash_manifest
 from exactring.datasets.package import write_dataset_checksums
 from exactring.datasets.parts import PART_NAME_PATTERN
 from exactring.datasets.stored_keys import ExclusionCount
-from exactring.datasets.stored_lineage import LINEAGE_NAME
 from exactring.engines.engine import Engine
 from exactring.engines.parallel import OrderedPool
 from exactring.engines.task_runner import TaskRunner
 from exactring.errors import InputError
+from exactring.ingest.cells.split_hashes import merge_split_hashes
 from exactring.ingest.dataset_output import CHECKPOINT_NAME, STAGED_DATASET_NAME, stage_dataset
 from exactring.ingest.encode.commit import write_records
 from exactring.ingest.encode.part_writer import FORMAT_VERSION, PartPlan
 from exactring.ingest.fingerprint import compute_fingerprint
 from exactring.ingest.fit.stage import fit_preprocessing
-from exactring.ingest.keys.accounting import account_exclusions, write_exclusions
+from exactring.ingest.keys.accounting import (
+    account_exclusions,
+    copy_dataset_exclusions,
+    write_exclusions,
+)
+from exactring.ingest.keys.evidence import list_retained_records
 from exactring.ingest.keys.plan import list_compared_columns
-from exactring.ingest.lineage import LineageRecorder
+from exactring.ingest.lineage import build_lineage, write_lineage
 from exactring.ingest.options import Dialect, PrepareOptions
 from exactring.ingest.parent import ParentPackage
 from exactring.ingest.plan.draft import draft_plan
 from exactring.ingest.plan.duplicate_files import check_duplicate_files
 from exactring.ingest.plan.kinds import report_inferences
+from exactring.ingest.rebuild.verifier import RebuildVerifier
 from exactring.ingest.scan.stage import ScannedInput, scan_input
 from exactring.ingest.sources.listing import Inputs, list_sources
 from exactring.ingest.value_rules import build_value_rules
-from exactring.system.files import create_directory, write_durably
+from exactring.system.files import create_directory
 from exactring.system.resources import count_available_cores
 
 _TASKS_NAME, _SCRATCH_NAME = "tasks", "scratch"  # in the staging directory
@@ -59,11 +67,13 @@ def prepare_dataset(
     dialect: Dialect,
     engine: Engine,
     parent: ParentPackage | None = None,
+    rebuild: RebuildVerifier | None = None,
 ) -> PrepareResult:
     """Encode inputs: a path, an Arrow table or a data frame, or a sequence of those.
 
     output appears complete or not at all. An existing dataset with another hash, or any other
-    content, is never overwritten. parent is the package of options.preprocessing.
+    content, is never overwritten. parent is the package of options.preprocessing. With rebuild,
+    its excluded records replace all exclusions, and its checks those of the input.
     """
     warnings: set[str] = set()
     warn, sources = warnings.add, list_sources(inputs, warnings.add)
@@ -71,20 +81,26 @@ def prepare_dataset(
     options, rules = (
         parent.adopt_options(options) if parent else (options, build_value_rules(options))
     )
-    with stage_dataset(output) as root, LineageRecorder(sources) as recorder:
+    with stage_dataset(output) as root:
         directory, scratch_directory = _reset_staging(root)
-        carried = parent.read_exclusions(options, scratch_directory) if parent else None
+        locator, carried = None, None
+        if rebuild:
+            locator, carried = rebuild.locator, rebuild.get_carried_exclusions()
+        elif parent:
+            carried = parent.read_exclusions(options, scratch_directory)
         compared_names = list_compared_columns(options, carried)
         inherited = parent and (
             parent.files.manifest,
             parent.schema,
             carried and carried.exclusions,
         )
-        fingerprint = compute_fingerprint(sources, (options, dialect, inherited))
+        original = rebuild and (rebuild.claims.lineage.dataset_hash, rebuild.locator[1:])
+        fingerprint = compute_fingerprint(sources, (options, dialect, inherited, original))
         runner = TaskRunner(engine, root / _TASKS_NAME, root / CHECKPOINT_NAME, fingerprint)
 
-        with OrderedPool(min(engine.worker_count, count_available_cores())) as pool:
-            check_duplicate_files(sources, options.label, dialect, rules, pool)
+        if not rebuild:
+            with OrderedPool(min(engine.worker_count, count_available_cores())) as pool:
+                check_duplicate_files(sources, options.label, dialect, rules, pool)
         schema = parent.schema if parent else None
         with parent.files.explain_missing_columns(compared_names) if parent else nullcontext():
             draft = draft_plan(
@@ -96,31 +112,47 @@ def prepare_dataset(
                 warn,
                 stored=schema,
                 compared_columns=compared_names,
+                has_exclusions=bool(locator and locator.has_exclusions),
+                keeps_blank_rows=bool(locator and locator.keeps_blank_rows),
             )
 
-        scanned = scan_input(runner, draft, options, parent, carried, scratch_directory)
+        scanned = scan_input(runner, draft, options, parent, carried, scratch_directory, locator)
         _check_record_counts(scanned, options)
         read_plan, key_plan = scanned.plan.read_plan, scanned.plan.key_plan
         warnings.update(*(scan.result.warnings for scan in scanned.scans))
         report_inferences(read_plan, warn)
 
         evidence = [item for scan in scanned.scans for item in scan.result.key_evidence]
-        account = account_exclusions(key_plan, read_plan, options, carried, evidence, warn)
+        hashes = merge_split_hashes(read_plan, [x for s in scanned.scans for x in s.result.hashes])
+        if rebuild:
+            hashes, account, key_types = rebuild.check_input(hashes), None, rebuild.get_key_types()
+        else:
+            account = account_exclusions(key_plan, read_plan, options, carried, evidence, warn)
+            key_types = account.key_types
         fitted = fit_preprocessing(runner, scanned, options, parent, account, warn)
         runner.delete_files([x.path for x in scanned.scans] + [x.path for x in scanned.totals])
 
         record_count = scanned.count_records()
-        part_plan = PartPlan(output, root, fitted.preprocessing, record_count, account.key_types)
-        profile = parent.files.profile if parent else None
+        part_plan = PartPlan(output, root, fitted.preprocessing, record_count, key_types)
+        profile = parent.files.profile if parent and not rebuild else None
         manifest, restored_count = write_records(
             runner, scanned, fitted, part_plan, options, profile, warn
         )
 
         dataset_hash = hash_manifest(manifest)
-        write_exclusions(account, directory)
-        write_durably(
-            directory / LINEAGE_NAME, recorder.encode_lineage(dataset_hash, options, dialect)
-        )
+        lineage = build_lineage(dataset_hash, hashes.sources, options, dialect)
+        if rebuild:
+            rebuild.check_dataset(directory, manifest, list_retained_records(evidence))
+            copy_dataset_exclusions(rebuild.get_carried_exclusions(), directory)
+            lineage = rebuild.complete_lineage(lineage)
+        elif account:
+            write_exclusions(account, directory)
+            lineage = replace(
+                lineage,
+                exclusion_counts=account.counts,
+                erased_key_counts=account.erased_key_counts,
+            )
+        write_lineage(directory, replace(lineage, cell_hashes=hashes.summarize_cells()))
         return PrepareResult(
             dataset_hash,
             manifest,
@@ -128,7 +160,7 @@ def prepare_dataset(
             read_plan.spellings,
             _describe_checkpoint(runner, scanned, restored_count),
             write_dataset_checksums(directory),
-            account.counts,
+            lineage.exclusion_counts,
         )
 
 

@@ -16,6 +16,7 @@ from exactring.compat.readers.exclusions.key_columns import (
     match_stored_keys,
 )
 from exactring.compat.readers.fitting.row_selection import RowSelector
+from exactring.compat.readers.original import IncludedRows
 from exactring.compat.readers.version_rules import (
     get_frozen_notation,
 )
@@ -28,7 +29,6 @@ from exactring.datasets.stored_exclusions import (
 from exactring.datasets.stored_lineage import CellHashes
 from exactring.errors import InputError, MismatchError
 from exactring.ingest.options import PrepareOptions, normalize_name
-from exactring.ingest.original import IncludedRows
 from exactring.ingest.rebuild.claims import build_retained_error, build_unerased_error
 from exactring.ingest.rebuild.pairing import Pairing
 from exactring.ingest.sources.chunk import Chunk, Mask

@@ -19,6 +19,7 @@ from exactring.compat.readers.fitting.reuse import StoredFeatures
 from exactring.compat.readers.fitting.row_selection import RowSelector
 from exactring.compat.readers.fitting.schema import Schema
 from exactring.compat.readers.fitting.writer import DatasetWriter
+from exactring.compat.readers.original import OriginalDataset
 from exactring.datasets.manifest import (
     DEFAULT_FORMAT_VERSION,
     MANIFEST_NAME,
@@ -48,7 +49,6 @@ from exactring.ingest.fit.labels import check_classes
 from exactring.ingest.fit.weight_rounding import WeightRounding
 from exactring.ingest.lineage import build_lineage, write_lineage
 from exactring.ingest.options import Dialect, PrepareOptions, normalize_name, resolve_dialect
-from exactring.ingest.original import OriginalDataset
 from exactring.ingest.plan.duplicate_files import check_duplicate_files
 from exactring.ingest.prepare import PrepareResult
 from exactring.ingest.sources.chunk import CellError

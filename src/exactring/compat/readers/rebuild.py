@@ -8,13 +8,13 @@ from typing import get_args
 import msgspec
 
 from exactring.compat.readers.lineage_checks import LineageChecker
+from exactring.compat.readers.original import ExcludedRowForm, OriginalDataset
 from exactring.datasets.manifest import Manifest
 from exactring.datasets.stored_exclusions import StoredExclusions, list_dataset_items
 from exactring.datasets.stored_lineage import DatasetLineage
 from exactring.datasets.stored_notation import StoredNotation, read_notation
 from exactring.errors import MismatchError
 from exactring.ingest.options import Dialect, normalize_name
-from exactring.ingest.original import ExcludedRowForm, OriginalDataset
 from exactring.ingest.rebuild.claims import (
     Claims,
     count_rows,

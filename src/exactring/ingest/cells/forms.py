@@ -35,11 +35,11 @@ _CASE_BIT, _ZERO = 0x20, 48
 _TYPED_WORDS, _MONTHS = (
     np.array([int.from_bytes(word) for word in words.split()])
     for words in (
-        b"t f true false na n/a nan nat null none inf infinity",
+        b"t f true false na n/a nan nat null inf infinity",
         b"jan feb mar apr may jun jul aug sep oct nov dec",
     )
 )
-_END_OF_DAY = int.from_bytes(b"24:00:00")
+_END_OF_DAY, _NONE = int.from_bytes(b"24:00:00"), int.from_bytes(b"none")
 _POWERS_OF_TEN = np.array([float(10**power) for power in range(19)])
 _MAX_EXACT_INTEGER = 2**53
 _NAN = float("nan")
@@ -101,6 +101,7 @@ def find_text_form(content: Bytes, start: int, stop: int) -> tuple[np.uint64, np
         if classes & _DIGIT:
             is_typed |= _has_month_name(content, start, stop)
         else:
+            is_typed |= last_bytes == _NONE and not content[start] & _CASE_BIT
             for word in _TYPED_WORDS:
                 is_typed |= word == last_bytes
         form = np.uint64(NO_FORM if is_typed else WORD_FORM)

@@ -38,6 +38,7 @@ _MAX_INLINE_BYTES = 15
 _DECIMAL_TAG, _HASH_TAG, _TAG_SHIFT = 0x80, 0xFF, 56
 # Below these sizes a float may have a form. The text of a larger float32 has other hundredths.
 _MAX_STABLE_SIZES = {4: 2.0**16, 8: 1e10}
+_FLOAT_FORM_FACTOR = 5
 _MINUTES_PER_DAY, _MINUTE_TOLERANCE = 1440.0, 1e-5
 
 
@@ -153,7 +154,10 @@ def hash_columns(
                 _encode_values(np.ascontiguousarray(column, "f8"), max_size, is_date, *outputs)
         else:
             texts = _convert_to_texts(column)
-            _encode_texts(*get_text_buffers(texts), _hash_long_texts(texts), *outputs)
+            offsets, content = get_text_buffers(texts)
+            _encode_texts(offsets, content, _hash_long_texts(texts), *outputs)
+            if pa.types.is_floating(column.type):  # such as seconds that a tool saves as ticks
+                leaves[row, :, FORM_SUM] *= np.uint64(_FLOAT_FORM_FACTOR)
         hash_leaves(cells, leaves[row])
         edges[row, :, : cells.shape[1]] = cells[[0, -1]]
     return build_tree(widths, records, leaves, edges)

@@ -6,15 +6,20 @@ from collections.abc import Mapping, Sequence
 from typing import NamedTuple, Self
 
 import msgspec
+import numpy as np
 import pyarrow as pa
 from msgspec.structs import replace
 
-from exactring.datasets.stored_lineage import SourceRecord
+from exactring.datasets.stored_lineage import RangeHashes, SourceRecord
+from exactring.engines.engine import map_chunks
 from exactring.errors import InputError
-from exactring.ingest.cells.hash_trees import CellTree, merge_trees
+from exactring.ingest.cells.hash_trees import CellTree, merge_trees, summarize_tree
 from exactring.ingest.cells.hashing import hash_columns
+from exactring.ingest.dataset_output import is_io_error
 from exactring.ingest.options import normalize_name
 from exactring.ingest.plan.read_plan import ReadPlan
+from exactring.ingest.plan.split_reader import read_chunks
+from exactring.ingest.rebuild.record_indices import IncludedRecords, RecordLocator
 from exactring.ingest.sources.chunk import Chunk, Mask
 from exactring.ingest.sources.file_hashes import SourceHasher, get_file_size
 from exactring.ingest.values.numbers import FloatArray, parse_numbers
@@ -24,32 +29,35 @@ _MAX_DOWNLOADED_FILE_BYTES = 256 << 20
 
 
 class SplitHashes(msgspec.Struct, frozen=True):
-    """Of a chunk, or of consecutive ones of a split."""
-
-    cells: CellTree = msgspec.field(default_factory=CellTree)
-    row_count: int = 0
-    included_count: int = 0
-    file: SourceRecord | None = None  # from the first split of a source
+    file: SourceRecord | None  # from the first split of a source
+    row_count: int
+    included_count: int
+    cells: CellTree
+    ignored_cells: CellTree | None  # None without exclusions, or if they cannot be read
 
 
 class InputHashes(NamedTuple):
     sources: list[SourceRecord]
     cells: CellTree
+    ignored_cells: CellTree | None
+
+    def summarize_cells(self, range_stops: Sequence[int] | None = None) -> RangeHashes:
+        hashes = summarize_tree(self.cells, range_stops)
+        if self.ignored_cells is None:
+            return hashes
+        columns = hashes.columns | summarize_tree(self.ignored_cells, hashes.range_stops).columns
+        return replace(hashes, columns=columns, has_ignored_columns=True)
 
 
 def hash_cells(
-    plan: ReadPlan, chunk: Chunk, is_included: Mask, numbers: Mapping[str, FloatArray]
-) -> SplitHashes:
-    """chunk has the included rows, and numbers their unrounded numeric features. Thread-safe."""
-    # The files may be moved to or from a directory such as team=risk.
-    partition_names = map(normalize_name, plan.sources[chunk.cursor.source_index].partition_values)
-    used_names = {plan.label, plan.weight, *plan.feature_kinds, *plan.roles.keys}
-    columns: dict[str, FloatArray | pa.Array] = dict(numbers)
-    for name in {*chunk.table.column_names} - ({*partition_names} - used_names) - numbers.keys():
+    plan: ReadPlan, records: IncludedRecords, numbers: Mapping[str, FloatArray]
+) -> CellTree:
+    """Hash the columns that a scan reads. numbers has the unrounded numeric features."""
+    chunk, columns = records.chunk, dict[str, FloatArray | pa.Array](numbers)
+    for name in _list_used_names(plan) - numbers.keys():
         column = chunk.get_column(name, plan.rules)
         columns[name] = parse_numbers(column) if name == plan.weight else column.cells
-    tree = hash_columns(columns, plan.feature_kinds, chunk.first_index, is_included)
-    return SplitHashes(tree, chunk.table.num_rows, chunk.row_count)
+    return hash_columns(columns, plan.feature_kinds, records.first_index, records.is_included)
 
 
 class SplitHasher:
@@ -59,7 +67,10 @@ class SplitHasher:
     only for both together.
     """
 
-    def __init__(self, plan: ReadPlan, index: int) -> None:
+    def __init__(self, plan: ReadPlan, index: int, locator: RecordLocator | None) -> None:
+        self._index, self._locator = index, locator
+        self._cells, self._masks = CellTree(), [np.empty(0, np.bool_)]
+        self._column_names: set[str] = set()
         source_index, sources = plan.splits[index].source_index, list(plan.sources)
         is_first, is_last = (
             not 0 <= other < len(plan.splits) or plan.splits[other].source_index != source_index
@@ -73,7 +84,7 @@ class SplitHasher:
             except OSError as error:
                 raise InputError(f"cannot read {source.name}: {error}") from error
         sources[source_index] = source
-        self.plan, self._hashes = replace(plan, sources=tuple(sources)), SplitHashes()
+        self.plan = replace(plan, sources=tuple(sources))
         self._file_hasher = SourceHasher([source] if is_first else [], 1)
 
     def __enter__(self) -> Self:
@@ -82,17 +93,62 @@ class SplitHasher:
     def __exit__(self, *_: object) -> None:
         self._file_hasher.__exit__()
 
-    def add_cells(self, chunk: SplitHashes) -> None:
-        """Add the results of hash_cells in order."""
-        total = self._hashes
-        self._hashes = SplitHashes(
-            merge_trees([total.cells, chunk.cells]),
-            total.row_count + chunk.row_count,
-            total.included_count + chunk.included_count,
-        )
+    def record_columns(self, chunk: Chunk) -> Chunk:
+        self._column_names.update(chunk.spellings)
+        return chunk
 
-    def finish(self) -> SplitHashes:
-        return replace(self._hashes, file=next(iter(self._file_hasher.list_records()), None))
+    def add_cells(self, cells: CellTree, is_included: Mask) -> None:
+        """Add the results of hash_cells in order."""
+        self._cells = merge_trees([self._cells, cells])
+        self._masks.append(is_included)
+
+    def finish_split(self, row_count: int) -> SplitHashes:
+        is_included, ignored_cells = np.concatenate(self._masks), None
+        if self.plan.has_exclusions:  # else no file can be erased, and its hash covers them
+            try:
+                ignored_cells = self._hash_ignored_columns(is_included)
+            except InputError as error:  # `prepare` accepts them however malformed they are
+                if is_io_error(error):
+                    raise
+        file = next(iter(self._file_hasher.list_records()), None)
+        included_count = int(np.count_nonzero(is_included))
+        return SplitHashes(file, row_count, included_count, self._cells, ignored_cells)
+
+    def _hash_ignored_columns(self, is_included: Mask) -> CellTree:
+        """They have their own read, so that they cannot change how the scan reads the others."""
+        plan, split = self.plan, self.plan.splits[self._index]
+        source = plan.sources[split.source_index]
+        if len(is_included) == 0:
+            return CellTree()
+        # The files may be moved to or from a directory such as team=risk.
+        names = self._column_names - _list_used_names(plan)
+        names -= {*map(normalize_name, source.partition_values)}
+        first_index = self._cells.subtrees[0].start
+        if not names:
+            return hash_columns({}, {}, first_index, is_included)
+
+        def hash_chunk(chunk: Chunk) -> CellTree:
+            start = chunk.first_index
+            if self._locator is not None:
+                chunk, start, mask = self._locator.locate_records(chunk)
+            else:
+                mask = is_included[start - first_index :][: chunk.row_count]
+                mask = np.pad(mask, (0, chunk.row_count - len(mask)))
+                chunk = chunk.take_rows(np.flatnonzero(mask))
+            present = names.intersection(chunk.table.column_names)
+            columns = {name: chunk.get_column(name, plan.rules).cells for name in present}
+            return hash_columns(columns, {}, start, mask)
+
+        request = dataclasses.replace(plan.build_request(), ignored_columns=frozenset())
+        if source.format != "csv":  # there, the other columns decide which lines are records
+            used_names = frozenset(_list_used_names(plan) - {plan.label})
+            request = dataclasses.replace(request, required_columns=(), ignored_columns=used_names)
+        cells = CellTree()
+        for tree in map_chunks(hash_chunk, read_chunks(plan, split, request)):
+            cells = merge_trees([cells, tree])
+        if not cells.subtrees or cells.subtrees[-1].stop != first_index + len(is_included):
+            raise InputError(f"{source.name} has another count of rows with its ignored columns")
+        return cells
 
 
 def merge_split_hashes(plan: ReadPlan, splits: Sequence[SplitHashes]) -> InputHashes:
@@ -114,4 +170,10 @@ def merge_split_hashes(plan: ReadPlan, splits: Sequence[SplitHashes]) -> InputHa
             replace(file, row_count=row_count, records=indices, included_count=included_count)
         )
         first_index += row_count
-    return InputHashes(records, merge_trees(item.cells for item in splits))
+    ignored = [item.ignored_cells for item in splits if item.ignored_cells is not None]
+    ignored_cells = merge_trees(ignored) if len(ignored) == len(splits) else None
+    return InputHashes(records, merge_trees(item.cells for item in splits), ignored_cells)
+
+
+def _list_used_names(plan: ReadPlan) -> set[str]:
+    return {*plan.feature_kinds, *plan.roles.keys, *filter(None, (plan.label, plan.weight))}

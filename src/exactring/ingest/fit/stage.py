@@ -36,10 +36,10 @@ def fit_preprocessing(
     scanned: ScannedInput,
     options: PrepareOptions,
     parent: ParentPackage | None,
-    account: Account,
+    account: Account | None,
     warn: Warn,
 ) -> FittedInput:
-    """Adds the keys that the vocabularies lose to account.erased_key_counts."""
+    """Adds the keys that the vocabularies lose to account.erased_key_counts. A rebuild has none."""
     plan, read_plan = scanned.plan, scanned.plan.read_plan
     seen_labels = set[str]().union(*(scan.result.seen_labels for scan in scanned.scans))
     check_label_count(seen_labels, read_plan.spellings[plan.label])
@@ -63,7 +63,8 @@ def fit_preprocessing(
     )
     vocabularies = fit_vocabularies(runner, vocabulary_plan, [x.path.name for x in scanned.scans])
     for result, _ in vocabularies:
-        account.erased_key_counts.update(result.erased_key_counts)
+        if account is not None:
+            account.erased_key_counts.update(result.erased_key_counts)
         for message in result.warnings:
             warn(message)
     positive_labels, stored_labels, _ = plan.label_values

@@ -29,16 +29,12 @@ def read_split(
     warn: Warn = lambda _: None,
     *,
     converts_numbers: bool = False,
-    reads_all: bool = False,
 ) -> Iterator[Chunk]:
     """Yield the non-empty chunks of a split in order, with their global indices and notation.
 
     With converts_numbers, a CSV file may give its number features as floats instead of text.
-    reads_all adds the ignored columns.
     """
     split, request = plan.splits[index], plan.build_request(warn)
-    if reads_all:
-        request = replace(request, ignored_columns=frozenset(), keeps_invalid_bytes=True)
     if converts_numbers:
         notation = plan.get_notation(split.source_index)
         names = frozenset(name for name, kind in plan.feature_kinds.items() if kind == "number")

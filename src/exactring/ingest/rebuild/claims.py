@@ -86,12 +86,15 @@ def decode_options(
 
 
 def list_dialects(claims: Claims, pairing: Pairing) -> list[Dialect]:
-    """Polars saves a UUID as plain bytes, so the dataset hash decides how each such column is read."""
+    """Polars saves a UUID as plain bytes, so the dataset hash decides how each column is read."""
     manifest = claims.manifest
-    columns = *manifest.key_columns, *manifest.preprocessing.categorical_columns
+    used_names = {
+        *manifest.preprocessing.list_feature_names(),
+        *(x.name for x in manifest.key_columns),
+    }
     sources = (item.source for item in pairing if item.source and not item.is_identical)
     byte_names = {name for source in sources for name in list_byte_columns(source)}
-    names = sorted(byte_names & {column.name for column in columns})
+    names = sorted(byte_names & used_names)
     choices = (item for size in range(len(names)) for item in itertools.combinations(names, size))
     others = (
         dataclasses.replace(claims.dialect, reads_bytes_as_uuids=True, text_byte_columns=[*item])

@@ -4,14 +4,17 @@ import itertools
 from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
 
+from msgspec import UNSET
 from msgspec.structs import replace
 
-from exactring.datasets.manifest import Manifest, hash_manifest
-from exactring.datasets.stored_lineage import LINEAGE_NAME, SourceRecord
+from exactring.datasets.manifest import KeyType, Manifest, hash_manifest
+from exactring.datasets.stored_exclusions import list_dataset_items
+from exactring.datasets.stored_lineage import LINEAGE_NAME, DatasetLineage, SourceRecord
 from exactring.errors import MismatchError
-from exactring.ingest.cells.hash_trees import RANGE_ENTRY, summarize_tree
+from exactring.ingest.cells.hash_trees import RANGE_ENTRY
 from exactring.ingest.cells.split_hashes import InputHashes
 from exactring.ingest.keys.job_keys import match_job_items
+from exactring.ingest.keys.plan import CarriedExclusions
 from exactring.ingest.options import Dialect, normalize_name
 from exactring.ingest.rebuild.cell_comparison import (
     Difference,
@@ -41,6 +44,29 @@ class RebuildVerifier:
         self.is_finished = False  # if so, a later InputError concerns the output and not the rows
         self._differences: list[Difference] = []
 
+    def get_carried_exclusions(self) -> CarriedExclusions:
+        """Return those of the dataset. They select no rows here, and are only checked."""
+        stored = self.claims.exclusions
+        exclusions = replace(stored, items=list_dataset_items(stored), job_items=UNSET)
+        return CarriedExclusions(exclusions, self.claims.directory)
+
+    def get_key_types(self) -> dict[str, KeyType]:
+        return {column.name: column.type or "text" for column in self.claims.manifest.key_columns}
+
+    def complete_lineage(self, lineage: DatasetLineage) -> DatasetLineage:
+        """Add to the rebuilt dataset's lineage what only the original `prepare` could count."""
+        original, sources = self.claims.lineage, [item.source for item in self._pairing]
+        counts = (
+            replace(item, record_counts=(*itertools.compress(item.record_counts, sources),))
+            for item in original.exclusion_counts
+        )
+        return replace(
+            lineage,
+            keeps_blank_rows=self.locator.keeps_blank_rows,
+            exclusion_counts=tuple(counts),
+            erased_key_counts=original.erased_key_counts,
+        )
+
     def check_input(self, hashes: InputHashes) -> InputHashes:
         """Compare the result of the scan. Returns it with the records that each file stands for."""
         present = [(item, item.source) for item in self._pairing if item.source]
@@ -53,8 +79,9 @@ class RebuildVerifier:
                     f"included records, expected {counts[0]} with {counts[1]}"
                 )
             sources.append(replace(actual, records=item.record.records))
-        assert (expected := self.claims.lineage.cell_hashes) is not None
-        actual_hashes = summarize_tree(hashes.cells, expected.range_stops)
+        expected = self.claims.lineage.cell_hashes
+        assert expected is not None
+        actual_hashes = hashes.summarize_cells(expected.range_stops)
         self._differences = find_differences(expected, actual_hashes)
         for (record, _, is_identical), source in present:
             differences = [] if is_identical else self._list_differences(record)
@@ -93,9 +120,10 @@ class RebuildVerifier:
 
     def list_warnings(self) -> list[str]:
         """Return what a success does not prove."""
-        warnings = []
+        warnings, hashes = [], self.claims.lineage.cell_hashes
+        proved = "included records" if hashes and hashes.has_ignored_columns else "used columns"
         for item in (item for item in self._pairing if not item.is_identical):
-            finding = "has other bytes, and the same included records"
+            finding = f"has other bytes, and the same {proved}"
             if differences := self._list_differences(item.record):
                 finding = (
                     f"gives the same encoded records, but {describe_differences(differences)} were "
@@ -104,7 +132,7 @@ class RebuildVerifier:
             warnings.append(describe_substitute(item, finding))
         filters = decode_exclusion_options(self.claims.lineage).excluded_filters
         names = {normalize_name(item.column) for item in filters}
-        names -= set(self.claims.exclusions.list_column_names())
+        names -= self.claims.exclusions.list_columns()
         return warnings + list(map(describe_unchecked_column, sorted(names)))
 
     def _list_differences(self, record: SourceRecord) -> list[Difference]:
@@ -114,7 +142,7 @@ class RebuildVerifier:
     def _describe_edits(self, edits: Sequence[Difference]) -> str:
         """A range may span several files without their hash, and then names each of them."""
         found = [x for x in self._differences if any(_has_difference(x, edit) for edit in edits)]
-        names, differences = [], []
+        names, differences = list[str](), list[Difference]()
         for record, source, is_identical in self._pairing:
             records = _get_records(record)
             if source and not is_identical and record.included_count:
@@ -157,6 +185,8 @@ def _check_lineage(claims: Claims) -> None:
         raise FalseLineageError(
             f"the records of the sources in {LINEAGE_NAME} are not the dataset's"
         )
+    if {*map(normalize_name, claims.options.keys)} != {x.name for x in claims.manifest.key_columns}:
+        raise FalseLineageError(f"the keys in {LINEAGE_NAME} are not the dataset's")
     sizes = set(map(len, hashes.columns.values())) if hashes else set()
     is_ascending = all(start < stop for start, stop in itertools.pairwise([0, *stops]))
     if (

@@ -11,11 +11,17 @@ from exactring.ingest.fit.labels import LabelValues
 from exactring.ingest.fit.vocabularies.stored import StoredVocabularies
 from exactring.ingest.fit.weight_rounding import WeightRounding
 from exactring.ingest.keys.plan import KeyPlan
-from exactring.ingest.keys.selection import Selection
+from exactring.ingest.keys.selection import Selection, match_included_rows, select_rows
 from exactring.ingest.plan.new_input import refuse_ambiguous_categories
 from exactring.ingest.plan.read_plan import ReadPlan
+from exactring.ingest.rebuild.record_indices import (
+    IncludedRecords,
+    RecordLocator,
+    restore_selection,
+)
 from exactring.ingest.scan.parsed_rows import ParsedRows
-from exactring.ingest.sources.chunk import Chunk
+from exactring.ingest.sources.chunk import Chunk, Mask
+from exactring.ingest.values.numbers import FloatArray
 from exactring.ingest.values.targets import parse_labels, round_weights, scale_weights
 from exactring.job.arrays import UNIT_SAMPLE_WEIGHT
 
@@ -27,6 +33,7 @@ class ScanPlan:
     label_values: LabelValues
     vocabularies: StoredVocabularies | None  # those of --preprocessing
     scratch_directory: Path  # for files that no task needs from another
+    locator: RecordLocator | None = None  # in a rebuild
 
     @property
     def label(self) -> str:
@@ -45,6 +52,25 @@ class ScanPlan:
     def min_record_count(self) -> int:
         return sum(split.row_count or 0 for split in self.read_plan.splits)
 
+    def match_included_rows(self, chunk: Chunk) -> Mask:
+        """Refuses no cell."""
+        if self.locator is not None:
+            return self.locator.match_included_rows(chunk)
+        return match_included_rows(self.key_plan, self.read_plan.rules, chunk)
+
+    def select_records(
+        self, chunk: Chunk, refuses_cells: bool = True
+    ) -> tuple[IncludedRecords, Selection]:
+        """The selection has a row for each record, also for those that a rebuild's input lacks."""
+        is_given = self.locator is not None or not refuses_cells
+        is_included = self.match_included_rows(chunk) if is_given else None
+        selection = select_rows(self.key_plan, self.read_plan.rules, chunk, is_included)
+        if self.locator is not None:
+            records = self.locator.locate_records(chunk)
+            return records, restore_selection(selection, records)
+        included = chunk.take_rows(np.flatnonzero(selection.is_included))
+        return IncludedRecords(included, chunk.first_index, selection.is_included), selection
+
 
 class RowParser:
     """Also collects the labels' texts, and the rounding errors of the weights. Thread-safe."""
@@ -54,9 +80,14 @@ class RowParser:
         self._parser = FeatureParser(plan.numeric_kinds, plan.categorical_names, self._rules)
         self.seen_labels, self.weight_rounding = set[str](), WeightRounding()
 
-    def parse_rows(self, chunk: Chunk, selection: Selection) -> ParsedRows:
-        """chunk has the rows that selection includes."""
-        plan, rules = self._plan, self._rules
+    def parse_rows(
+        self,
+        records: IncludedRecords,
+        selection: Selection,
+        unrounded: dict[str, FloatArray] | None = None,
+    ) -> ParsedRows:
+        """unrounded is that of FeatureParser.parse_chunk."""
+        plan, rules, chunk = self._plan, self._rules, records.chunk
         labels, texts = parse_labels(chunk.get_column(plan.label, rules), *plan.label_values)
         self.seen_labels.update(texts)
         weights = np.full(len(labels), UNIT_SAMPLE_WEIGHT, np.int32)
@@ -64,9 +95,9 @@ class RowParser:
             scaled = scale_weights(chunk.get_column(plan.read_plan.weight, rules))
             self.weight_rounding.add_weights(scaled, labels)
             weights[:] = round_weights(scaled)
-        features = self._parser.parse_chunk(chunk)
+        features = self._parser.parse_chunk(chunk, unrounded)
         if plan.vocabularies is not None:
             find_categories = plan.vocabularies.find_categories
             refuse_ambiguous_categories(chunk, plan.categorical_names, rules, find_categories)
         is_included, keys = selection.is_included, selection.keys
-        return ParsedRows(chunk.first_index, is_included, features, labels, weights, keys)
+        return ParsedRows(records.first_index, is_included, features, labels, weights, keys)

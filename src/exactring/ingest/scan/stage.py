@@ -1,6 +1,5 @@
 """Scanning the input until the merged evidence confirms the plans that it was read with."""
 
-import functools
 import itertools
 from collections.abc import Sequence
 from contextlib import closing
@@ -19,12 +18,12 @@ from exactring.ingest.fit.numeric_stage import FittedNumeric, fit_candidates
 from exactring.ingest.fit.vocabularies.totals import KeyTotals, sum_key_counts
 from exactring.ingest.keys.accounting import check_options
 from exactring.ingest.keys.plan import CarriedExclusions, plan_keys, resolve_key_plan
-from exactring.ingest.keys.selection import match_included_rows
 from exactring.ingest.options import PrepareOptions
 from exactring.ingest.parent import ParentPackage
 from exactring.ingest.plan.kinds import list_uncertain_names
 from exactring.ingest.plan.read_plan import ReadPlan
 from exactring.ingest.plan.resolution import resolve_plan
+from exactring.ingest.rebuild.record_indices import RecordLocator
 from exactring.ingest.scan.parsed_rows import compute_cache_budget
 from exactring.ingest.scan.parsing import ScanPlan
 from exactring.ingest.scan.task import Scan, scan_splits
@@ -55,6 +54,7 @@ def scan_input(
     parent: ParentPackage | None,
     carried: CarriedExclusions | None,
     scratch_directory: Path,
+    locator: RecordLocator | None = None,
 ) -> ScannedInput:
     """Raises InputError with all problems of the rows. A revision repeats only what it affects."""
     read_plan, key_plan = draft, plan_keys(draft, options, carried, scratch_directory)
@@ -63,14 +63,17 @@ def scan_input(
         plan = ScanPlan(
             read_plan=read_plan,
             key_plan=key_plan,
-            label_values=_read_label_values(read_plan, options, parent),
+            label_values=_read_label_values(read_plan, options, parent, locator is not None),
             vocabularies=parent.vocabularies if parent else None,
             scratch_directory=scratch_directory,
+            locator=locator,
         )
         groups = _group_splits(plan)
         scans = _run_scans(runner, plan, groups)
         read_plan = _revise_read_plan(runner, plan, scans, uncertain_names)
         evidence = _list_by_split(plan, scans, [scan.result.key_evidence for scan in scans])
+        if locator is not None:  # the bundle has the final types and distinct keys
+            evidence = []
         key_plan = resolve_key_plan(
             key_plan, read_plan, options, carried, scratch_directory, evidence
         )
@@ -97,13 +100,14 @@ def list_refused_sentinels(
 
 
 def _read_label_values(
-    plan: ReadPlan, options: PrepareOptions, parent: ParentPackage | None
+    plan: ReadPlan, options: PrepareOptions, parent: ParentPackage | None, is_rebuild: bool
 ) -> LabelValues:
     first = next(split for split in (*plan.splits, None) if not split or split.row_count != 0)
     if first is None:
         raise InputError("the input has no rows")
     labels = read_positive_labels(options, plan.rules, plan.get_notation(first.source_index))
-    return parent.describe_labels(options, labels) if parent else LabelValues(labels)
+    values = parent.describe_labels(options, labels) if parent else LabelValues(labels)
+    return LabelValues(*values[:2]) if is_rebuild else values  # the dataset hash checks its labels
 
 
 def _group_splits(plan: ScanPlan) -> list[range]:
@@ -147,7 +151,7 @@ def _revise_read_plan(
             plan.read_plan,
             _list_by_split(plan, scans, [scan.result.read_evidence for scan in scans]),
             {*names, *uncertain_names},
-            functools.partial(match_included_rows, plan.key_plan, plan.read_plan.rules),
+            plan.match_included_rows,
             runner.engine,
             plan.scratch_directory,
         )

@@ -15,6 +15,8 @@ import numpy as np
 from exactring.engines.engine import map_chunks
 from exactring.engines.task_files import TaskFileWriter, open_task_file, write_task_file
 from exactring.errors import InputError
+from exactring.ingest.cells.hash_trees import CellTree
+from exactring.ingest.cells.split_hashes import SplitHasher, SplitHashes, hash_cells
 from exactring.ingest.dataset_output import is_io_error
 from exactring.ingest.features import Float32Array
 from exactring.ingest.fit import diagnosis
@@ -25,7 +27,7 @@ from exactring.ingest.fit.vocabularies.key_counts import build_counts, count_val
 from exactring.ingest.fit.vocabularies.shuffle import CountWriter
 from exactring.ingest.keys import evidence as key_evidence
 from exactring.ingest.keys.evidence import KeyEvidence
-from exactring.ingest.keys.selection import Selection, match_included_rows, select_rows
+from exactring.ingest.keys.selection import Selection
 from exactring.ingest.plan.evidence import ReadEvidence, gather_evidence, merge_evidence
 from exactring.ingest.plan.split_reader import read_split
 from exactring.ingest.scan.parsed_rows import (
@@ -36,6 +38,7 @@ from exactring.ingest.scan.parsed_rows import (
 )
 from exactring.ingest.scan.parsing import RowParser, ScanPlan
 from exactring.ingest.sources.chunk import CellError, Chunk
+from exactring.ingest.values.numbers import FloatArray
 from exactring.ingest.values.targets import parse_labels, parse_weights
 from exactring.job.arrays import Int64Array
 
@@ -48,6 +51,7 @@ class ScanResult(msgspec.Struct, kw_only=True):
     # For each split that was read to its end
     read_evidence: list[ReadEvidence] = []
     key_evidence: list[KeyEvidence] = []
+    hashes: list[SplitHashes] = []  # only before the first problem
     problems: list[Problem] = []
     warnings: list[str] = []
     record_count: int = 0
@@ -72,6 +76,7 @@ class _ChunkResult(NamedTuple):
     problems: list[Problem]
     sample_ranks: Int64Array | int
     excluded_missing_counts: Int64Array | int
+    cells: CellTree
 
 
 def scan_splits(path: Path, plan: ScanPlan, indices: range, max_cache_bytes: int) -> ScanResult:
@@ -96,9 +101,7 @@ def map_parsed_rows(
     path, parser = plan.scratch_directory / scan.path.name, RowParser(plan)
 
     def parse_chunk(chunk: Chunk) -> Result:
-        selection = select_rows(plan.key_plan, plan.read_plan.rules, chunk)
-        included = chunk.take_rows(np.flatnonzero(selection.is_included))
-        return function(parser.parse_rows(included, selection))
+        return function(parser.parse_rows(*plan.select_records(chunk)))
 
     with ExitStack() as stack:
         try:
@@ -132,16 +135,23 @@ class _Scanner:
 
     def scan_split(self, index: int) -> bool:
         """Return False if enough rows after a problem have been searched."""
+        with SplitHasher(self._plan.read_plan, index, self._plan.locator) as hasher:
+            return self._scan_chunks(index, hasher)
+
+    def _scan_chunks(self, index: int, hasher: SplitHasher) -> bool:
         result, evidence, keys = self.result, ReadEvidence(), KeyEvidence()
-        plan = self._plan.read_plan
-        chunks = read_split(plan, index, result.warnings.append, converts_numbers=True)
-        with closing(map_chunks(self._scan_chunk, chunks)) as items:
+        chunks = read_split(hasher.plan, index, result.warnings.append, converts_numbers=True)
+        with closing(map_chunks(self._scan_chunk, map(hasher.record_columns, chunks))) as items:
             for item in items:
                 evidence = merge_evidence(evidence, item.read_evidence)
                 keys = key_evidence.merge_evidence(keys, item.selection.evidence)
                 self._add_counts(item)
                 if result.searched_count > diagnosis.MAX_ROW_COUNT:
                     return False
+                if not result.problems:
+                    hasher.add_cells(item.cells, item.selection.is_included)
+        if not result.problems:
+            result.hashes.append(hasher.finish_split(evidence.row_count))
         result.read_evidence.append(evidence)
         result.key_evidence.append(keys)
         return True
@@ -165,28 +175,28 @@ class _Scanner:
         """Thread-safe."""
         plan, problems, rows = self._plan, [], None
         try:
-            selection = select_rows(plan.key_plan, self._rules, chunk)
+            records, selection = plan.select_records(chunk)
         except CellError as error:
             problems.append(Problem(str(error), error.column_name))
-            is_included = match_included_rows(plan.key_plan, self._rules, chunk)
-            selection = select_rows(plan.key_plan, self._rules, chunk, is_included)
-        included = chunk.take_rows(np.flatnonzero(selection.is_included))
+            records, selection = plan.select_records(chunk, refuses_cells=False)
+        included, cells, numbers = records.chunk, CellTree(), dict[str, FloatArray]()
         included.refuse_footer()
         try:
-            rows = self._parser.parse_rows(included, selection)
+            rows = self._parser.parse_rows(records, selection, numbers)
         except CellError as error:
             values, found = self._inspect_cells(included)
             problems += found or [Problem(str(error), error.column_name)]
         else:
-            values = rows.features.values
+            values, cells = rows.features.values, hash_cells(plan.read_plan, records, numbers)
+            numbers.clear()
             self._counter.add_features(rows.features)
             self._cache_rows(rows)
         evidence = gather_evidence(
             plan.read_plan, included, None if problems or not rows else rows.features
         )
-        result = _ChunkResult(evidence, selection._replace(keys=[]), problems, 0, 0)
+        result = _ChunkResult(evidence, selection._replace(keys=[]), problems, 0, 0, cells)
         if plan.vocabularies is None:
-            position = included.first_index, selection.is_included, plan.min_record_count
+            position = records.first_index, selection.is_included, plan.min_record_count
             return result._replace(sample_ranks=write_candidates(self._writer, values, *position))
         if included.row_count == chunk.row_count:
             return result

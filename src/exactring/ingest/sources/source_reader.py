@@ -27,7 +27,8 @@ def split_source(
         return split_csv_source(source, request, byte_range)
     loaders = split_arrow_source(source, request, use_threads, first_row, stop_group)
     if request.dialect.reads_bytes_as_uuids:
-        return (functools.partial(load_uuid_chunk, load_chunk) for load_chunk in loaders)
+        names = request.dialect.text_byte_columns
+        return (functools.partial(load_uuid_chunk, load_chunk, names) for load_chunk in loaders)
     return loaders
 
 

@@ -9,6 +9,7 @@ import numpy as np
 from exactring.compat.readers.exclusions.key_columns import format_keys
 from exactring.compat.readers.fitting.prepare_input import PrepareInput
 from exactring.compat.readers.fitting.schema import Schema
+from exactring.compat.readers.original import IncludedRows
 from exactring.errors import InputError
 from exactring.ingest.fit.checks.sentinels import find_sentinels
 from exactring.ingest.fit.diagnosis import (
@@ -20,7 +21,6 @@ from exactring.ingest.fit.diagnosis import (
     merge_problems,
 )
 from exactring.ingest.fit.quantiles import QuantileSampler
-from exactring.ingest.original import IncludedRows
 from exactring.ingest.sources.chunk import CellError
 from exactring.ingest.values.targets import parse_labels, parse_weights
 

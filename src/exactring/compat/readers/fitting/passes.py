@@ -12,8 +12,8 @@ from exactring.compat.readers.exclusions.key_columns import format_keys
 from exactring.compat.readers.fitting.prepare_input import PrepareInput
 from exactring.compat.readers.fitting.row_cache import RowCache
 from exactring.compat.readers.fitting.schema import Schema
+from exactring.compat.readers.original import IncludedRows
 from exactring.ingest.fit.checks.kind_checks import check_for_codes
-from exactring.ingest.original import IncludedRows
 from exactring.ingest.scan.parsed_rows import ParsedRows
 from exactring.ingest.sources.chunk import Chunk
 

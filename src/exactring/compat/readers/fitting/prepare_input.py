@@ -7,6 +7,7 @@ from typing import TypeVar
 import numpy as np
 
 from exactring.compat.readers.fitting.row_selection import RowSelector
+from exactring.compat.readers.original import IncludedRows
 from exactring.compat.readers.table_reader import TableReader
 from exactring.datasets.manifest import DEFAULT_FORMAT_VERSION, ColumnKind, ValueRules
 from exactring.datasets.stored_notation import StoredNotation
@@ -17,7 +18,6 @@ from exactring.ingest.fit.columns import refuses_sentinels
 from exactring.ingest.fit.labels import check_label_count, read_positive_labels
 from exactring.ingest.fit.weight_rounding import WeightRounding
 from exactring.ingest.options import Dialect, PrepareOptions, normalize_name
-from exactring.ingest.original import IncludedRows
 from exactring.ingest.sources.chunk import Chunk, ReadCursor
 from exactring.ingest.sources.listing import Source, Warn
 from exactring.ingest.sources.request import ReadRequest

@@ -8,6 +8,11 @@ import numpy as np
 
 from exactring.compat.readers.exclusions.option_values import FilterNotation
 from exactring.compat.readers.exclusions.row_filter import RowFilter, match_in_any_notation
+from exactring.compat.readers.original import (
+    IncludedRows,
+    OriginalDataset,
+    restore_indices,
+)
 from exactring.compat.readers.version_rules import (
     get_frozen_notation,
 )
@@ -22,11 +27,6 @@ from exactring.datasets.stored_exclusions import (
 from exactring.datasets.stored_notation import CellReading, ExclusionReading
 from exactring.errors import MismatchError
 from exactring.ingest.options import PrepareOptions, normalize_name
-from exactring.ingest.original import (
-    IncludedRows,
-    OriginalDataset,
-    restore_indices,
-)
 from exactring.ingest.sources.chunk import Chunk, Mask
 from exactring.ingest.values.notation import FixedNotation, Notation
 from exactring.numerics.sampling.ranges import convert_ranges_to_mask, merge_ranges

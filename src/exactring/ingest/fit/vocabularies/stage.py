@@ -52,7 +52,7 @@ class VocabularyPlan:
     options: PrepareOptions
     totals: Sequence[Completed[KeyTotals]]
     included_count: int
-    account: Account
+    account: Account | None  # None in a rebuild, which keeps the vocabularies
     # Those of --preprocessing
     stored: StoredVocabularies | None
     histograms: ColumnHistograms | None
@@ -125,6 +125,7 @@ def _update_vocabulary(
     is_kept = index_keys(lines, np.zeros(len(lines), np.int32))[1] == np.arange(len(lines))
     added = build_table([])
     if not options.keep_vocabularies:
+        assert plan.account is not None
         account = plan.account._replace(
             warn=result.warnings.append, erased_key_counts=result.erased_key_counts
         )
