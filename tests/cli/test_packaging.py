@@ -8,10 +8,12 @@ import tomllib
 import zipfile
 from pathlib import Path
 
+import pyarrow.csv
 import pytest
 
 from exactring.cli.main import app
-from tests.support.commands import run_command, run_json_command, write_job_file
+from tests.support.commands import run_command, run_json_command
+from tests.support.loan_runs import LOAN_JOB, build_loans
 
 ROOT = Path(__file__).parents[2]
 
@@ -38,7 +40,8 @@ def test_version_is_that_of_the_installed_package(tmp_path, monkeypatch):
 
 
 @pytest.mark.slow
-def test_wheel_trains_with_only_its_declared_dependencies(tmp_path):
+@pytest.mark.parametrize("releases", ["pinned", "lowest"])
+def test_wheel_trains_with_only_its_declared_dependencies(tmp_path, releases):
     def run(*command):
         environment = {"PYTHONPATH": ""}
         result = subprocess.run(
@@ -52,12 +55,32 @@ def test_wheel_trains_with_only_its_declared_dependencies(tmp_path):
     with zipfile.ZipFile(wheel) as archive:
         assert "exactring/py.typed" in archive.namelist()
     run(sys.executable, "-m", "venv", "venv")
-    run("venv/bin/pip", "install", "--constraint", ROOT / "requirements-dev.txt", wheel)
-    version = tomllib.loads((ROOT / "pyproject.toml").read_text())["project"]["version"]
-    assert run("venv/bin/exactring", "--version") == f"exactring {version}\n"
-    job = write_job_file(tmp_path / "job.toml")
+    project = tomllib.loads((ROOT / "pyproject.toml").read_text())["project"]
+    requirements = {
+        "pinned": ["--constraint", ROOT / "requirements-dev.txt"],
+        "lowest": [item.replace(">=", "==") for item in project["dependencies"]],
+    }
+    run("venv/bin/pip", "install", *requirements[releases], wheel)
+    assert run("venv/bin/exactring", "--version") == f"exactring {project['version']}\n"
+    loans, job = tmp_path / "loans.csv", tmp_path / "job.toml"
+    table = build_loans(2000, 0).append_column("loan_id", [[f"L{i}" for i in range(2000)]])
+    pyarrow.csv.write_csv(table, loans)
+    job.write_text(LOAN_JOB)
+    prepare = "prepare", loans, "--label=default", "--key=loan_id", "--exclude-value=loan_id=L7"
+    expected = run_json_command(*prepare, "--output", tmp_path / "expected.dataset")
+    assert expected["dataset_hash"] in run("venv/bin/exactring", *prepare, "--output=loans.dataset")
     expected_hash = run_json_command("train", job, "--run-dir", tmp_path / "source")["chain_hash"]
-    run("venv/bin/exactring", "train", job, "--run-dir", "run", "--workers", "2")
+    run("venv/bin/exactring", "credentials", "--output", "credentials")
+    run(
+        "venv/bin/exactring",
+        "train",
+        job,
+        "--run-dir=run",
+        "--workers=2",
+        "--credentials=credentials",
+    )
     run("venv/bin/exactring", "export", "run", "--output", "bundle")
     run("venv/bin/exactring", "verify", "bundle", "--expect", expected_hash)
+    run("venv/bin/exactring", "rebuild", "bundle", loans, "--output", "rebuilt.dataset")
+    run("venv/bin/exactring", "predict", "bundle", loans, "--output", "scores.parquet")
     run("venv/bin/exactring", "report", "bundle", "--output", "report.html")
