@@ -7,8 +7,10 @@ from dataclasses import replace
 import pytest
 
 from exactring.cluster.control import events
+from exactring.cluster.protocol import MarkPublished
 from exactring.job.layout import STATE_BYTES_PER_VALUE, Layout
 from exactring.storage.directories.file_systems import compute_file_system_id
+from tests.simulation.disk import Disk
 from tests.simulation.scaling import kill_machines, run_until_event
 from tests.support.simulation.correlated_faults import (
     count_fewest_copies,
@@ -51,7 +53,7 @@ def test_third_copies_leave_room_for_the_later_archives(save_count, expected_cou
     assert count_fewest_copies(world, 20) == expected_count
 
 
-def test_surplus_copies_are_deleted_only_from_tight_disks():
+def test_surplus_copies_are_deleted_only_from_disks_with_low_space():
     world = create_world(6, 400, zones="abc", archive_interval=20, spare_copies=0, min_workers=3)
     run_until_step(world, 50)
     kill_machines(world, names := [name for name, zone in world.zones.items() if zone == "a"])
@@ -144,10 +146,22 @@ def test_disks_without_room_for_three_saves_have_a_spare_save(machine_count, rep
     world = create_world(machine_count, 600, archive_interval=600, replicas=replicas)
     DiskCapacity(world, 2.99)
     ages_s = measure_exposures_s(world, 200, 450)
-    groups = itertools.groupby(ages_s, lambda age_s: age_s > MAX_EXPOSURE_S)
-    # A replacement takes a save each for the release, the deletion, the choice and the copies.
-    assert max((len(list(gap)) for is_gap, gap in groups if is_gap), default=0) <= 4
+    # Without a spare save, every age exceeds it. Each replacement has a gap until its copies exist.
+    assert statistics.quantiles(ages_s)[2] <= MAX_EXPOSURE_S
     assert get_status(world).reason is None
+
+
+@pytest.mark.usefixtures("many_chunks")
+def test_space_that_is_being_freed_does_not_release_the_spare_save(monkeypatch):
+    def answer_request(disk, request, entries, answer=Disk.answer_request):
+        if isinstance(request, MarkPublished):
+            disk.free_byte_count = 0
+        return answer(disk, request, entries)
+
+    world = create_world(4, 600, archive_interval=600)
+    DiskCapacity(world, 2.99)
+    monkeypatch.setattr(Disk, "answer_request", answer_request)
+    assert statistics.median(measure_exposures_s(world, 200, 450)) <= MAX_EXPOSURE_S
 
 
 @pytest.mark.usefixtures("many_chunks")
@@ -186,14 +200,14 @@ def test_spare_saves_make_room_for_the_archives():
     assert not world.published.record.spare_saves
 
 
-def test_one_tight_disk_does_not_retain_the_first_spare_save():
+def test_one_full_disk_does_not_retain_the_first_spare_save():
     world = create_world(6, 600, archive_interval=600)
     world.free_byte_counts = {min(world.disks): 0}
     run_until_step(world, 400)
     assert min(item.step for item in world.published.record.spare_saves) > 250
 
 
-def test_one_tight_disk_of_a_small_cluster_retains_no_spare_save():
+def test_one_full_disk_of_a_small_cluster_retains_no_spare_save():
     world = create_world(4)
     world.free_byte_counts = {min(world.disks): 0}
     run_until_step(world, 200)
@@ -247,7 +261,7 @@ def test_spare_copies_reserve_room_for_at_most_2000_later_archives(save_count, e
     assert count_fewest_copies(world, 20) == expected_count
 
 
-def test_tight_disk_deletes_surplus_copies_as_fast_as_archives_are_added(monkeypatch):
+def test_disk_with_low_space_deletes_surplus_copies_as_fast_as_archives_are_added(monkeypatch):
     world = create_world(8, 1000, archive_interval=10)
     run_until_step(world, 200)
     assert count_fewest_copies(world, 150) == 6

@@ -32,7 +32,7 @@ class VoteTransfer(Struct, frozen=True):
 
 
 class RestoreMarker(Struct, frozen=True):
-    """A file of disk/restore_markers.py."""
+    """A file of directories/restore_markers.py."""
 
     name: str
     ctime_ns: int

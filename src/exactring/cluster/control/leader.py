@@ -440,6 +440,8 @@ class Leader:
             self._history_copies.request_copies(published.record, is_final)  # not during a change
         if publisher.is_idle and (is_final or self._is_quiet(recovery)):
             self._repair.advance_repair(publisher, None if is_final else generation)
+        elif self._is_quiet(recovery):  # with frequent archives, the publisher is rarely idle
+            self._repair.delete_surplus(published)
 
     def _is_quiet(self, recovery: Recovery) -> bool:
         """Return whether a repair would compete with no generation's start or first save."""

@@ -4,6 +4,7 @@ import math
 from collections import deque
 from collections.abc import Container, Iterable, Sequence
 from dataclasses import dataclass, field
+from typing import NamedTuple
 
 from exactring.cluster import protocol
 from exactring.cluster.chunk_listing import ChunkListing
@@ -31,6 +32,12 @@ LEDGER_COPY_IN_TIMEOUTS = 12
 MAX_KEPT_USAGE_COUNT = 8
 # These findings only cost time. With broken links, keeping a zone could stop all training.
 KINDS_KEPT_FOR_ZONES = "flapping", "slow"
+DISK_USAGE_COUNT = 8  # kept for each machine; a voter reports two for each record
+
+
+class DiskUsage(NamedTuple):
+    free_byte_count: int
+    step_byte_counts: dict[int, int]
 
 
 @dataclass(eq=False)
@@ -80,6 +87,7 @@ class Machine:
     is_write_requested: bool = False  # the last request stores or publishes a record
     ignored_write_count: int = 0  # consecutive ones, whose answers showed no change and no defect
     listing: ChunkListing = field(default_factory=ChunkListing)
+    disk_usages: deque[DiskUsage] = field(default_factory=lambda: deque(maxlen=DISK_USAGE_COUNT))
     copied_order: tuple[int, int] = (0, 0)  # of a record that it has copied since it sent state
     is_detached: bool = False  # it is leaving, and only its disk still matters
     # By machine of another name with this disk id: the time of its first attempt to connect.
@@ -256,6 +264,8 @@ class Roster:
             machine.ignored_write_count += 1
         if state.listing is not None:
             machine.listing.finish_probe(state.listing)
+        if state.free_byte_count is not None:
+            machine.disk_usages.append(DiskUsage(state.free_byte_count, state.step_byte_counts))
         machine.pending_request_worker, machine.state, machine.copied_order = None, state, (0, 0)
         if self.has_promised(machine) != had_promised:
             self._usable = None

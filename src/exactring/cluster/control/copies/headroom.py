@@ -4,10 +4,11 @@ The free space alone varies by a whole save, depending on whether one is being w
 """
 
 import math
+from bisect import bisect_right
 from collections import Counter
 from collections.abc import Callable
 
-from exactring.cluster.control.roster import Machine
+from exactring.cluster.control.roster import DiskUsage, Machine
 from exactring.storage.commit_record import CommitRecord
 
 PEAK_SAVE_COUNT = 4  # two published saves, the one being written, and the spare save
@@ -24,21 +25,28 @@ def compute_headrooms(
 
     A new archive or pinned save lowers the result two saves before it takes more space.
     """
-    archive_steps = {item.step for item in record.archives}
-    permanent_steps = archive_steps.union(item.step for item in record.pinned_saves)
+    permanent_steps = {item.step for item in (*record.archives, *record.pinned_saves)}
+    sorted_steps = sorted(permanent_steps)
+
+    def count_needed_bytes(usage: DiskUsage, save_bytes: float) -> float:
+        sizes = usage.step_byte_counts
+        steps = sorted(step for step in sizes if step not in permanent_steps)[-PEAK_SAVE_COUNT:]
+        reused_bytes = sum(min(sizes[step], save_bytes) for step in steps)
+        last_step = max(sizes, default=record.step)  # usage may be several saves old
+        save_count = PEAK_SAVE_COUNT + len(sorted_steps) - bisect_right(sorted_steps, last_step)
+        save_count += has_backup  # an upload keeps the files of a deleted save open
+        return (save_count + RESERVED_SAVE_FRACTION) * save_bytes - reused_bytes
+
     file_systems = {m: (m.state and m.state.file_system_id) or m for m in machines}
     free_bytes = dict.fromkeys(file_systems.values(), math.inf)
     needed_bytes = dict.fromkeys(file_systems.values(), 0.0)
     for machine, key in file_systems.items():
-        if (state := machine.state) is None or state.free_byte_count is None:
-            continue
-        sizes, save_bytes = state.step_byte_counts, get_save_bytes(machine)
-        steps = sorted(sizes.keys() - permanent_steps)[-PEAK_SAVE_COUNT:]
-        reused_bytes = sum(min(sizes[step], save_bytes) for step in steps)
-        last_step = max(sizes, default=record.step)  # a non-voter's state may be several saves old
-        save_count = PEAK_SAVE_COUNT + sum(step > last_step for step in archive_steps)
-        save_count += has_backup  # an upload keeps the files of a deleted save open
-        needed_bytes[key] += (save_count + RESERVED_SAVE_FRACTION) * save_bytes - reused_bytes
-        free_bytes[key] = min(free_bytes[key], state.free_byte_count)
+        # A file that is being deleted is neither listed nor free, so the best measurement counts.
+        save_bytes = get_save_bytes(machine)
+        pairs = [
+            (u.free_byte_count, count_needed_bytes(u, save_bytes)) for u in machine.disk_usages
+        ]
+        free, needed = max(pairs, key=lambda pair: pair[0] - pair[1], default=(0, math.inf))
+        free_bytes[key], needed_bytes[key] = min(free_bytes[key], free), needed_bytes[key] + needed
     counts = Counter(file_systems.values())
     return {m: (free_bytes[k] - needed_bytes[k]) / counts[k] for m, k in file_systems.items()}

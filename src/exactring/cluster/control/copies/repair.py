@@ -59,6 +59,10 @@ class Repair:
         self._overdue.discard(worker)
         self._has_finished_copies = True
 
+    def delete_surplus(self, published: History) -> None:
+        if not (self._copying or self._overdue):
+            self._overdue.update(self._surplus.request_deletions(published))
+
     def advance_repair(self, publisher: Publisher, generation: Generation | None) -> None:
         """generation is the one that still trains, if there is one."""
         context, machines = self._context, self._roster.list_usable()
@@ -66,8 +70,7 @@ class Repair:
         assert published is not None
         record = published.record
         self._end_round(machines)
-        if not (self._copying or self._overdue):
-            self._overdue.update(self._surplus.request_deletions(published))
+        self.delete_surplus(published)
         if generation and generation is not self._generation:
             self._spares.record_holders(generation.workers, generation.held_chunks)
         inputs = machines, generation, record.archives, context.leaving_machines
@@ -151,6 +154,8 @@ class Repair:
                 for machine, fetch in (item for item in copies if item[0] not in busy):
                     fetches.setdefault(machine, []).append((checkpoint.step, fetch))
                     chunk_counts[machine] += len(fetch.chunk_indices)
+                    if is_permanent:
+                        machine.disk_usages.clear()
         for machine, machine_fetches in fetches.items():
             worker = machine.choose_worker()
             self._copying.add(worker)
