@@ -24,4 +24,6 @@ def get_hashes(status):
 
 
 def read_files(directory):
-    return {path.name: path.read_bytes() for path in Path(directory).iterdir()}
+    """Leave out checksums.json, which no release wrote."""
+    paths = (path for path in Path(directory).iterdir() if path.name != "checksums.json")
+    return {path.name: path.read_bytes() for path in paths}

@@ -45,10 +45,15 @@ def test_a_csv_file_with_other_cells_is_refused_or_prepared(fuzzer, tmp_path):
     assert fuzzer.run_cases(40, run_case).keys() == {"refused", "prepared"}
 
 
-@pytest.mark.parametrize(
-    "name", ["distributions.json", "exclusions.json", "lineage.json", "notation.json"]
-)
-def test_an_edited_file_of_reused_preprocessing_is_refused_or_used(fuzzer, tmp_path, name):
+@pytest.mark.parametrize("format_version", [3, 4])
+@pytest.mark.parametrize("stem", ["distributions", "exclusions", "lineage", "notation"])
+def test_an_edited_file_of_reused_preprocessing_is_refused_or_used(
+    fuzzer, tmp_path, stem, format_version, monkeypatch
+):
+    monkeypatch.setattr(
+        "exactring.compat.dispatch.read_dataset_package", lambda _: None
+    )  # or no parser would get the file
+    name = "schema.json" if (stem, format_version) == ("notation", 4) else f"{stem}.json"
     preparer = Preparer(tmp_path)
     days = [f"{13 + row % 9}/01/2024" for row in range(len(COLUMNS["default"]))]
     path = preparer.write_file(format_csv(COLUMNS | {"day": days}))
@@ -56,7 +61,7 @@ def test_an_edited_file_of_reused_preprocessing_is_refused_or_used(fuzzer, tmp_p
         ColumnFilter(column="grade", values=["A"]),
         ColumnFilter(column="day", minimum="2024-01-20", maximum="2024-01-21"),
     ]
-    preparer.prepare_inputs(path, excluded_filters=filters)
+    preparer.prepare_inputs(path, excluded_filters=filters, format_version=format_version)
     stored = preparer.output
 
     def run_case(random):

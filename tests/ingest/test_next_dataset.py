@@ -40,7 +40,7 @@ def list_excluded(result):
     return [index for bounds in result.manifest.excluded_ranges for index in range(*bounds)]
 
 
-@pytest.mark.parametrize("format_version", [1, 3])
+@pytest.mark.parametrize("format_version", [1, 3, 4])
 def test_same_rows_give_the_same_dataset_without_repeating_an_option(preparer, format_version):
     table = build_table(1)
     first = preparer.prepare_inputs(
@@ -55,7 +55,9 @@ def test_same_rows_give_the_same_dataset_without_repeating_an_option(preparer, f
         format_version=format_version,
     )
     for _ in range(2):
-        later = preparer.prepare_inputs(table, preprocessing=preparer.output)
+        later = preparer.prepare_inputs(
+            table, preprocessing=preparer.output, format_version=format_version
+        )
         assert later.dataset_hash == first.dataset_hash
 
 
@@ -120,20 +122,24 @@ def test_carried_range_without_a_maximum_is_named(preparer):
     table, filters = build_table(1), [ColumnFilter(column="opened", minimum="2023-11")]
     preparer.prepare_inputs(table, excluded_filters=filters)
     warnings = preparer.prepare_inputs(table, preprocessing=preparer.output).warnings
-    assert any("opened=2023-11.. of --preprocessing still applies" in text for text in warnings)
+    assert any("opened=2023-11-01.. of --preprocessing still applies" in text for text in warnings)
 
 
 def test_exclusion_that_an_earlier_release_did_not_store_must_be_repeated(preparer):
     table, filters = build_table(1), [exclude_values("Loan", "L7")]
-    first = preparer.prepare_inputs(table, excluded_filters=filters)
-    ((parent := preparer.output) / "exclusions.json").unlink()
+    first = preparer.prepare_inputs(table, excluded_filters=filters, format_version=3)
+    parent = preparer.output
+    for name in "exclusions.json", "checksums.json":
+        (parent / name).unlink()
     with pytest.raises(InputError, match=r"did not store them.*--lift-exclusion Loan"):
         preparer.prepare_inputs(table, preprocessing=parent)
     assert not list_excluded(
         preparer.prepare_inputs(table, preprocessing=parent, lifted_exclusions=["loan"])
     )
     preparer.prepare_inputs(table, preprocessing=parent, excluded_filters=filters)
-    assert preparer.prepare_inputs(table, preprocessing=preparer.output)[0] == first.dataset_hash
+    last = preparer.prepare_inputs(table, preprocessing=preparer.output)
+    assert last.manifest.preprocessing == first.manifest.preprocessing
+    assert list_excluded(last) == list_excluded(first)
 
 
 @pytest.mark.parametrize("label", ["", "NA"])
@@ -147,7 +153,7 @@ def test_empty_value_excludes_rows_without_a_label(preparer, label):
 @pytest.mark.usefixtures("use_small_buffers")
 @pytest.mark.parametrize("seed", range(6))
 def test_vocabulary_loses_erased_keys_and_gains_frequent_ones(preparer, seed):
-    generator, format_version = random.Random(seed), 1 if seed == 0 else 2
+    generator, format_version = random.Random(seed), min(seed + 1, 4)
     preparer.prepare_inputs(build_table(1), keys=["loan"], format_version=format_version)
     keys = [f"E{generator.randrange(10, 70)}" for _ in range(300)]
     table = build_table(2, 300).drop_columns("employer").append_column("employer", pa.array(keys))
@@ -157,7 +163,7 @@ def test_vocabulary_loses_erased_keys_and_gains_frequent_ones(preparer, seed):
     included = np.delete(keys, rows).tolist()
     names = [f"E{index}" for index in range(70)]
     expected = {key for key in names[:50] if key in included or key not in keys}
-    expected |= {key for key in names[50:] if included.count(key) >= 2 and format_version > 1}
+    expected |= {key for key in names[50:] if included.count(key) >= 2}
     categories = dict(zip(names, find_categories(preparer, table, "employer", names), strict=True))
     assert {key for key in names if categories[key] != OTHER_CATEGORY} == expected != {*names[:50]}
     assert {categories[key] for key in expected} == set(range(2, 2 + len(expected)))

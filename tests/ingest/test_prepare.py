@@ -2,7 +2,6 @@ import bisect
 import errno
 import hashlib
 import itertools
-import os
 import random
 import threading
 from collections import Counter
@@ -18,11 +17,12 @@ import pytest
 from msgspec.structs import replace
 
 from exactring.compat.dispatch import prepare_dataset
-from exactring.compat.readers.fitting.passes import Passes
 from exactring.datasets.manifest import list_preprocessing_files, read_manifest
 from exactring.engines.parallel import OrderedPool
+from exactring.engines.task_files import TaskFileWriter
 from exactring.errors import InputError
-from exactring.ingest.options import ColumnFilter, PrepareOptions
+from exactring.ingest.options import ColumnFilter, Dialect, PrepareOptions
+from exactring.ingest.scan import task
 from exactring.job.arrays import MISSING_LEVEL
 from tests.support.stream_reference import draw
 from tests.support.tables import assert_batches_equal, build_loan_columns, format_csv
@@ -293,7 +293,13 @@ def test_stored_preprocessing_keeps_its_encoding(preparer, format_version):
     first = preparer.prepare_inputs(table, format_version=format_version)
     directory = preparer.output
     expected = replace(first.manifest, format_version={1: 1, 2: 3}[format_version])
-    assert preparer.prepare_inputs(table, preprocessing=directory).manifest == expected
+    expected_records = preparer.read_records()
+    assert preparer.prepare_inputs(table, preprocessing=directory).manifest.format_version == 4
+    assert_batches_equal(preparer.read_records(), expected_records)
+    with pytest.raises(InputError, match="has format 4, which contradicts"):
+        preparer.prepare_inputs(table, preprocessing=preparer.output, format_version=3)
+    frozen = preparer.prepare_inputs(table, Dialect(reader_version=4), preprocessing=directory)
+    assert frozen.manifest == expected
     repeated = preparer.prepare_inputs(
         table, preprocessing=directory, format_version=format_version
     )
@@ -305,11 +311,11 @@ def test_stored_preprocessing_keeps_its_encoding(preparer, format_version):
 def test_unknown_format_version_is_refused(preparer):
     preparer.prepare_inputs(pa.table(build_loan_columns()))
     path = preparer.output / "manifest.json"
-    path.write_text(path.read_text().replace('"format_version":3', '"format_version":4'))
-    with pytest.raises(InputError, match="has format_version 4"):
+    path.write_text(path.read_text().replace('"format_version":4', '"format_version":5'))
+    with pytest.raises(InputError, match="has format_version 5"):
         read_manifest(preparer.output)
-    with pytest.raises(InputError, match="--format-version 4"):
-        PrepareOptions(label="default", format_version=4)
+    with pytest.raises(InputError, match="--format-version 5"):
+        PrepareOptions(label="default", format_version=5)
 
 
 def test_existing_output_is_never_lost(preparer, tmp_path):
@@ -334,22 +340,26 @@ def test_row_cache_saves_a_read_and_changes_nothing(
     options["numeric"] = ["special"]  # else its value 1e300 causes a survey
     expected = preparer.prepare_inputs(table, **options)
     monkeypatch.setattr("exactring.ingest.scan.parsed_rows.MAX_CACHE_BYTES", max_cache_bytes)
-    map_rows = mock.create_autospec(Passes._map_rows, side_effect=Passes._map_rows)
-    monkeypatch.setattr(Passes, "_map_rows", map_rows)
+    monkeypatch.setattr(task, "read_split", read_split := mock.Mock(wraps=task.read_split))
     assert preparer.prepare_inputs(table, **options) == expected
-    assert map_rows.call_count == (1 if max_cache_bytes == 1 << 30 else 2)
+    assert read_split.call_count == (1 if max_cache_bytes == 1 << 30 else 2)
     assert all(path.is_file() for path in preparer.output.iterdir())
 
 
-@pytest.mark.parametrize("outcome", [OSError(errno.EDQUOT, "quota"), 10])
-def test_failed_or_short_cache_write_changes_nothing(
-    preparer, use_small_buffers, monkeypatch, outcome
-):
-    table = build_typed_table(900)
-    expected = preparer.prepare_inputs(table)
-    outcomes = itertools.chain([mock.DEFAULT] * 3, [outcome], itertools.repeat(mock.DEFAULT))
-    monkeypatch.setattr("os.writev", mock.Mock(wraps=os.writev, side_effect=outcomes))
-    assert preparer.prepare_inputs(table, worker_count=1) == expected
+@pytest.mark.parametrize("method_name", ["add_entries", "write_index"])
+def test_failed_cache_write_changes_nothing(preparer, use_small_buffers, monkeypatch, method_name):
+    expected = preparer.prepare_inputs(table := build_typed_table(900))
+    method, failures = getattr(TaskFileWriter, method_name), []
+
+    def fail_in_cache(writer, *arguments):
+        if "/scratch/" in str(writer._file.name) and writer.byte_count > 0:
+            failures.append(writer._file.write(b"a short write"))
+            raise OSError(errno.EDQUOT, "quota")
+        method(writer, *arguments)
+
+    monkeypatch.setattr(TaskFileWriter, method_name, fail_in_cache)
+    assert preparer.prepare_inputs(table) == expected
+    assert failures
 
 
 def test_stacked_columns_equal_single_ones(preparer, use_small_buffers):

@@ -1,5 +1,6 @@
 """An interrupted `prepare` continues from its checkpoint, and gives the same files."""
 
+import dataclasses
 import errno
 import os
 import signal
@@ -50,13 +51,16 @@ def read_files(directory):
     return {path.name: path.read_bytes() for path in directory.iterdir()}
 
 
-@pytest.mark.parametrize("period", [2, 7, 22])
+@pytest.mark.parametrize(("period", "format_version"), [(2, 4), (7, 4), (7, 3), (22, 3)])
 @pytest.mark.parametrize("is_reused", [False, True])
-def test_interruptions_change_nothing(tmp_path, inputs, monkeypatch, period, is_reused):
-    options = PrepareOptions(**OPTIONS)
+def test_interruptions_change_nothing(
+    tmp_path, inputs, monkeypatch, period, format_version, is_reused
+):
+    monkeypatch.setattr("exactring.ingest.encode.part_writer.MIN_PARTED_DATASET_BYTES", 0)
+    options = PrepareOptions(**OPTIONS, format_version=format_version)
     if is_reused:
         prepare_dataset(inputs / "1.csv", tmp_path / "first", options)
-        options = PrepareOptions(**OPTIONS, preprocessing=tmp_path / "first")
+        options = dataclasses.replace(options, preprocessing=tmp_path / "first")
     expected = prepare_dataset(inputs, tmp_path / "expected", options, worker_count=2)
     interrupt_saves(monkeypatch, period)
     for attempt in range(60):
@@ -65,7 +69,8 @@ def test_interruptions_change_nothing(tmp_path, inputs, monkeypatch, period, is_
             break
         except KeyboardInterrupt:
             assert not (tmp_path / "actual").exists()
-    assert actual.resumed_at.endswith("of the last pass")
+    is_last_pass = (period, format_version) != (7, 4)  # which has fewer than 7 tasks
+    assert actual.resumed_at.endswith("of the last pass" if is_last_pass else "pass")
     assert actual._replace(resumed_at=None) == expected
     assert read_files(tmp_path / "actual") == read_files(tmp_path / "expected")
     assert not list(tmp_path.glob(".*"))
@@ -88,7 +93,7 @@ def test_checkpoint_is_used_only_if_nothing_changed(tmp_path, inputs, monkeypatc
         content[len(content) // 2] ^= 1
         (staging / "checkpoint").write_bytes(content)
     elif change == "file":
-        os.truncate(staging / "dataset" / "vocabulary-0.txt", 10)
+        os.truncate(max((staging / "tasks").iterdir(), key=os.path.getsize), 10)
     assert (prepare_dataset(inputs, output, options).resumed_at is None) == (change != "none")
     prepare_dataset(inputs, tmp_path / "expected", options)
     assert read_files(output) == read_files(tmp_path / "expected")
@@ -142,27 +147,34 @@ def test_two_commands_do_not_share_a_staging_directory(tmp_path, inputs):
     lock.close()
 
 
+# The command line, with one task for each file. It dies at checkpoint KILLED_INDEX.
 KILLED_PROGRAM = """
-import os, signal, sys
-from exactring.compat.readers import checkpoints
-from exactring.ingest.options import PrepareOptions
-from exactring.compat.dispatch import prepare_dataset
+import itertools, os, runpy, signal
 from exactring.engines import task_runner
-task_runner.MAX_INTERVAL_S = 0
-save_checkpoint = checkpoints.Checkpoints._save_checkpoint
-def save_or_die(self, cursor, directories):
-    if cursor.source_index == 3:
+from exactring.ingest.scan import stage
+task_runner.MAX_INTERVAL_S = stage.MIN_TASK_CELL_COUNT = 0
+write_checkpoint, indices = task_runner.write_checked_file, itertools.count()
+def write_or_die(*arguments):
+    if str(next(indices)) == os.environ.get("KILLED_INDEX"):
         os.kill(os.getpid(), signal.SIGKILL)
-    save_checkpoint(self, cursor, directories)
-checkpoints.Checkpoints._save_checkpoint = save_or_die
-prepare_dataset(sys.argv[1], sys.argv[2], PrepareOptions(label="default"))
+    write_checkpoint(*arguments)
+task_runner.write_checked_file = write_or_die
+runpy.run_module("exactring", run_name="__main__")
 """
 
 
 def test_command_resumes_after_sigkill(tmp_path, inputs):
-    killed = subprocess.run([sys.executable, "-c", KILLED_PROGRAM, inputs, tmp_path / "actual"])
+    command = [
+        sys.executable,
+        "-c",
+        KILLED_PROGRAM,
+        "prepare",
+        inputs,
+        "--label=default",
+        "--output",
+    ]
+    killed = subprocess.run([*command, tmp_path / "actual"], env=os.environ | {"KILLED_INDEX": "2"})
     assert killed.returncode == -signal.SIGKILL
-    command = [sys.executable, "-m", "exactring", "prepare", inputs, "--label=default", "--output"]
     resumed = subprocess.run([*command, tmp_path / "actual"], capture_output=True, check=True)
     assert b"resumed an interrupted command at row 550 of the first pass" in resumed.stderr
     subprocess.run([*command, tmp_path / "expected"], capture_output=True, check=True)

@@ -51,12 +51,7 @@ def test_scoring_refuses_a_filled_category(trained):
     "key_counts",
     [
         FILLED,
-        pytest.param(
-            WEEK_2 | {None: 0, "Not given": 1000},
-            marks=pytest.mark.xfail(
-                strict=True, raises=pytest.fail.Exception, reason="it is a new key"
-            ),
-        ),
+        WEEK_2 | {None: 0, "Not given": 1000},
     ],
 )
 def test_prepare_refuses_a_filled_category(trained, key_counts, filters):
@@ -68,7 +63,6 @@ def test_prepare_refuses_a_filled_category(trained, key_counts, filters):
     ("key_counts", "options"),
     [
         (FILLED, {"allow_unknown": ["servicer"]}),
-        (FILLED, {"dialect": Dialect(reader_version=3)}),
         (WEEK_2 | {"NEW": 1000}, {}),
         (WEEK_2 | {None: 0}, {}),
         (WEEK_2 | {None: 0, "FY21-Q4": 1000}, {}),
@@ -89,15 +83,14 @@ def test_prepare_accepts_a_growing_key_beside_excluded_missing_values(preparer):
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it stored no rare_keys")
 def test_released_model_refuses_an_added_key_as_a_fill_value(preparer):
-    preparer.prepare_inputs(build_rows(SMALL_KEYS | {None: 400}))
-    prepare_week(preparer, WEEK_2)
+    preparer.prepare_inputs(build_rows(SMALL_KEYS | {None: 400}), format_version=2)
+    prepare_week(preparer, WEEK_2, format_version=2)
     fields = json.loads((path := preparer.output / "distributions.json").read_text())
     path.write_text(json.dumps({name: fields[name] for name in ("dataset_hash", "columns")}))
     with pytest.raises(InputError, match="instead of filling them"):
         preparer.encode_inputs(build_rows(FILLED))
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="its count is an estimate")
 def test_small_filled_share_of_an_added_key_is_refused(preparer):
     preparer.prepare_inputs(build_rows(SMALL_KEYS | {None: 150}))
     key_counts = dict.fromkeys(SMALL_KEYS, 1000) | {"ACME": 25_000}
@@ -106,9 +99,13 @@ def test_small_filled_share_of_an_added_key_is_refused(preparer):
         preparer.encode_inputs(build_rows(key_counts | {"ACME": 29_000}))
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="they may be the missing ones")
 def test_prepare_refuses_a_filled_category_beside_many_excluded_records(trained):
     with pytest.raises(InputError, match="instead of filling them"):
         prepare_week(
             trained, FILLED | {"TEST": 500}, excluded_filters=[exclude_values("servicer", "TEST")]
         )
+
+
+def test_reader_3_accepts_a_filled_category(preparer):
+    preparer.prepare_inputs(build_rows(WEEK_2), format_version=3)
+    assert prepare_week(preparer, FILLED, dialect=Dialect(reader_version=3)).manifest.record_count

@@ -87,7 +87,7 @@ def encode_row(encoder, inputs):
 
 
 @pytest.mark.filterwarnings("ignore::RuntimeWarning")  # pandas casts 1e300 to an integer
-@pytest.mark.parametrize("format_version", [1, 2])
+@pytest.mark.parametrize("format_version", [1, 2, 4])
 @pytest.mark.parametrize(
     "options",
     [

@@ -157,10 +157,10 @@ def run_prepare(
     ] = None,
     format_version: Annotated[
         int | None,
-        _declare_option("--format-version", "N", "Default: 3. 1 or 2 repeat an old dataset."),
+        _declare_option("--format-version", "N", "Default: 4. 1 to 3 repeat an old dataset."),
     ] = None,
     reader_version: Annotated[
-        int, _declare_option("--reader-version", "N", "Use 1 or 2 to repeat a misreading.")
+        int, _declare_option("--reader-version", "N", "1 to 4 repeat an old reading.")
     ] = DEFAULT_READER_VERSION,
     separator: SeparatorOption = None,
     decimal_mark: DecimalMarkOption = None,

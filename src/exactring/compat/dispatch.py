@@ -1,4 +1,7 @@
-"""Choosing the reader: by the options for a new dataset, and by the stored format for new rows."""
+"""Choosing the reader: by the options for a new dataset, and by the stored format for new rows.
+
+The frozen readers are imported only where they are used, which saves other commands the time.
+"""
 
 import dataclasses
 import os
@@ -6,13 +9,16 @@ from pathlib import Path
 
 from exactring.compat.readers.original import OriginalDataset
 from exactring.compat.readers.schema_conversion import convert_notation
+from exactring.compat.readers.version_rules import LAST_FORMAT_VERSION, LAST_READER_VERSION
 from exactring.datasets.manifest import Manifest, read_manifest
+from exactring.datasets.package import read_dataset_package
 from exactring.datasets.stored_notation import read_notation
-from exactring.datasets.stored_schema import StoredSchema, read_schema
+from exactring.datasets.stored_schema import SCHEMA_NAME, StoredSchema, read_schema
 from exactring.engines.engine import LocalEngine
 from exactring.engines.parallel import OrderedPool
 from exactring.errors import InputError
 from exactring.ingest import prepare
+from exactring.ingest.encode.encoder import get_feature_kinds
 from exactring.ingest.encode.new_rows import InputEncoder
 from exactring.ingest.fit.vocabularies.stored import StoredVocabularies
 from exactring.ingest.options import Dialect, PrepareOptions, resolve_dialect
@@ -21,9 +27,6 @@ from exactring.ingest.parent_files import ParentFiles
 from exactring.ingest.rebuild.verifier import RebuildVerifier
 from exactring.ingest.sources.listing import Inputs
 from exactring.object_store import parse_path
-
-# The frozen readers are imported only where they are used, which saves other commands the time.
-_LAST_FROZEN_READER_VERSION, _LAST_FROZEN_FORMAT_VERSION = 4, 3
 
 
 def prepare_dataset(
@@ -36,7 +39,7 @@ def prepare_dataset(
 ) -> prepare.PrepareResult:
     """Encode inputs with the reader that dialect and options.format_version select."""
     dialect = _choose_reader(resolve_dialect(dialect, options), options.format_version)
-    if dialect.reader_version <= _LAST_FROZEN_READER_VERSION:
+    if dialect.reader_version <= LAST_READER_VERSION:
         from exactring.compat.readers import prepare as frozen_prepare
 
         assert not isinstance(original, RebuildVerifier)
@@ -55,6 +58,8 @@ def open_parent(directory: Path) -> ParentPackage:
     from exactring.compat.exclusions import read_carried_exclusions
 
     files = ParentFiles(directory)
+    if not files.is_in_bundle:
+        read_dataset_package(directory)  # refuses a lost or altered file
     stored = files.directory, files.manifest
     return ParentPackage(
         files, read_any_schema(*stored), open_vocabularies(*stored), read_carried_exclusions
@@ -67,7 +72,7 @@ def open_input_encoder(
     """Return the encoder of new rows for the package in directory."""
     manifest = read_manifest(directory, dataset_hash)
     schema = read_any_schema(directory, manifest)
-    if manifest.format_version > _LAST_FROZEN_FORMAT_VERSION:
+    if manifest.format_version > LAST_FORMAT_VERSION:
         return InputEncoder(directory, manifest, schema, pool)
     from exactring.compat.readers.encoding import FrozenInputEncoder
 
@@ -75,9 +80,12 @@ def open_input_encoder(
 
 
 def read_any_schema(directory: Path, manifest: Manifest) -> StoredSchema:
-    if manifest.format_version > _LAST_FROZEN_FORMAT_VERSION:
-        return read_schema(directory)
-    return convert_notation(read_notation(directory), manifest)
+    if manifest.format_version <= LAST_FORMAT_VERSION:
+        return convert_notation(read_notation(directory), manifest)
+    schema = read_schema(directory)
+    if [*schema.feature_kinds.items()] != sorted(get_feature_kinds(manifest.preprocessing).items()):
+        raise InputError(f"{directory / SCHEMA_NAME} has other features than the manifest")
+    return schema
 
 
 def open_vocabularies(directory: Path, manifest: Manifest) -> StoredVocabularies:
@@ -87,10 +95,10 @@ def open_vocabularies(directory: Path, manifest: Manifest) -> StoredVocabularies
 
 def _choose_reader(dialect: Dialect, format_version: int | None) -> Dialect:
     """An earlier format implies a frozen reader, and the reverse."""
-    if format_version is not None and format_version <= _LAST_FROZEN_FORMAT_VERSION:
-        version = min(dialect.reader_version, _LAST_FROZEN_READER_VERSION)
+    if format_version is not None and format_version <= LAST_FORMAT_VERSION:
+        version = min(dialect.reader_version, LAST_READER_VERSION)
         return dataclasses.replace(dialect, reader_version=version)
-    if format_version is not None and dialect.reader_version <= _LAST_FROZEN_READER_VERSION:
+    if format_version is not None and dialect.reader_version <= LAST_READER_VERSION:
         raise InputError(
             f"--reader-version {dialect.reader_version} cannot write "
             f"--format-version {format_version}"

@@ -23,7 +23,6 @@ from exactring.job.spec import (
 from exactring.system.decoding import DECODE_ERRORS
 
 DATASET_FORMAT_VERSIONS = (1, 2, 3, 4)
-DEFAULT_FORMAT_VERSION = 3
 MANIFEST_NAME = "manifest.json"
 RECORDS_NAME = "records.bin"
 INDEX_NAME = "index.bin"

@@ -104,9 +104,8 @@ class TaskRunner:
 
     def delete_files(self, paths: Sequence[Path]) -> None:
         """Delete the files of tasks. Every task that reads one of them must have run."""
-        for path in paths:
-            self._checkpoint.file_sizes.pop(path.name, None)
-        if self._checkpoint.result_hashes:
+        sizes = [self._checkpoint.file_sizes.pop(path.name, None) for path in paths]
+        if any(sizes):
             self._save_checkpoint(frozenset(paths))
         for path in paths:
             path.unlink(missing_ok=True)

@@ -19,7 +19,7 @@ DEFAULT_MAX_CATEGORIES = 1 << 24
 MAX_CATEGORIES = 1 << 26
 MAX_FOOTER_ROWS = 100
 READER_VERSIONS = (1, 2, 3, 4, 5)
-DEFAULT_READER_VERSION = 4
+DEFAULT_READER_VERSION = 5
 
 
 @functools.lru_cache(maxsize=1 << 13)  # each call of Model.predict asks for every column
@@ -123,7 +123,7 @@ class PrepareOptions:
     excluded_rows: Sequence[tuple[int, int]] = ()
     excluded_filters: Sequence[ColumnFilter] = ()
     preprocessing: Path | None = None  # a dataset or bundle whose columns and exclusions carry over
-    format_version: int | None = None  # None: that of preprocessing, else the newest
+    format_version: int | None = None  # None: the newest that the reader version writes
     weight_scale: float | None = None  # multiplies each weight before it is rounded
     allow_unknown: Sequence[str] = ()  # with preprocessing: columns whose values may be new
     lifted_exclusions: Sequence[str] = ()  # of preprocessing: COLUMN, or COLUMN=VALUE or =MIN..MAX

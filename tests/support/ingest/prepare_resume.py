@@ -2,16 +2,18 @@
 
 import itertools
 
-from exactring.compat.readers.checkpoints import Checkpoints
+from exactring.compat.readers import checkpoints
+from exactring.engines import task_runner
 
 
 def interrupt_saves(monkeypatch, period, error=KeyboardInterrupt):
     """Raise error instead of every period-th checkpoint, when the files are ahead of the last."""
-    save_checkpoint, numbers = Checkpoints._save_checkpoint, itertools.count(1)
+    write_checkpoint, numbers = task_runner.write_checked_file, itertools.count(1)
 
-    def save_or_raise(*arguments):
+    def write_or_raise(*arguments):
         if next(numbers) % period == 0:
             raise error
-        save_checkpoint(*arguments)
+        write_checkpoint(*arguments)
 
-    monkeypatch.setattr(Checkpoints, "_save_checkpoint", save_or_raise)
+    for module in task_runner, checkpoints:
+        monkeypatch.setattr(module, "write_checked_file", write_or_raise)

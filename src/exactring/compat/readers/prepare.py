@@ -20,8 +20,8 @@ from exactring.compat.readers.fitting.row_selection import RowSelector
 from exactring.compat.readers.fitting.schema import Schema
 from exactring.compat.readers.fitting.writer import DatasetWriter
 from exactring.compat.readers.original import OriginalDataset
+from exactring.compat.readers.version_rules import LAST_FORMAT_VERSION
 from exactring.datasets.manifest import (
-    DEFAULT_FORMAT_VERSION,
     MANIFEST_NAME,
     CategoricalColumn,
     Manifest,
@@ -97,9 +97,9 @@ def prepare_dataset(
     keeps_thousands = dialect.reader_version > 3
     if stored is not None:
         keeps_thousands = bool(stored.notation.applies_mark_to_keys)
-        given_rules = build_value_rules(options, DEFAULT_FORMAT_VERSION, keeps_thousands)
+        given_rules = build_value_rules(options, LAST_FORMAT_VERSION, keeps_thousands)
         options = stored.adopt_options(options, given_rules)
-    default_version = DEFAULT_FORMAT_VERSION if dialect.reader_version > 3 else 2
+    default_version = LAST_FORMAT_VERSION if dialect.reader_version > 3 else 2
     format_version = options.format_version or default_version
     options = dataclasses.replace(options, format_version=format_version)
     rules = build_value_rules(options, format_version, keeps_thousands)

@@ -15,6 +15,8 @@ from exactring.ingest.values.key_shapes import may_have_marks
 from exactring.ingest.values.notation import Notation, ParseRules
 from exactring.ingest.values.numbers import list_sentinels
 
+LAST_READER_VERSION, LAST_FORMAT_VERSION = 4, 3
+
 
 def get_file_rules(reader_version: int) -> FileRules:
     return FileRules(

@@ -28,7 +28,7 @@ MAX_ROW_COUNT = 5_000_000  # that are searched after the first invalid value
 _MAX_VALUE_COUNT = 256  # distinct ones that are kept of each problem
 _MAX_LISTED_COUNT = 5
 _MAX_PROBLEM_COUNT = 60
-_ADVICE = re.compile(r"(?:; |\. )(?=[Pp]ass |If |convert |correct )")
+_ADVICE = re.compile(r"(?:; |\. )(?=[Pp]ass |If |For |convert |correct )")
 _MISSING_ADVICE = (
     "if it means a missing value, pass --missing-value [COLUMN=]VALUE; if the line is a second "
     "header, --header-rows 2; otherwise write the value as in the training files"

@@ -9,7 +9,8 @@ import numpy as np
 from exactring.compat.readers.fitting.row_selection import RowSelector
 from exactring.compat.readers.original import IncludedRows
 from exactring.compat.readers.table_reader import TableReader
-from exactring.datasets.manifest import DEFAULT_FORMAT_VERSION, ColumnKind, ValueRules
+from exactring.compat.readers.version_rules import LAST_FORMAT_VERSION
+from exactring.datasets.manifest import ColumnKind, ValueRules
 from exactring.datasets.stored_notation import StoredNotation
 from exactring.engines.parallel import OrderedPool
 from exactring.errors import InputError
@@ -48,7 +49,7 @@ class PrepareInput:
     ) -> None:
         """feature_names is None if every column without another role is a feature."""
         self.options, self.rules, self.pool, self.warn = options, rules, pool, warn
-        self.format_version = options.format_version or DEFAULT_FORMAT_VERSION
+        self.format_version = options.format_version or LAST_FORMAT_VERSION
         self.selector = selector
         self.ignored_names = frozenset(map(normalize_name, options.ignore))
         self.label = normalize_name(options.label)
