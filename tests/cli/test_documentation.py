@@ -88,3 +88,9 @@ def test_relative_links_resolve(path):
         target = path.parent / name if name else path
         assert target.exists(), link
         assert not anchor or anchor in list_anchors(target), link
+
+
+def test_the_quick_tests_exist():
+    names = (ROOT / "tests/quick.txt").read_text().split()
+    assert "tests/faults/test_crashes.py" in names
+    assert [name for name in names if not (ROOT / name).exists()] == []
