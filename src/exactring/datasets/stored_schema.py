@@ -26,6 +26,8 @@ class StoredSchema(Spec, frozen=True, kw_only=True):
     missing_value_mark: str | None = None  # that of a missing value like 9,999
     # The marks of categories, labels and keys like 1,6, by shape. Later files do not change them.
     text_marks: dict[str, dict[str, str]] = msgspec.field(default_factory=dict)
+    # The same for the shapes that only excluded cells had. Only exclusions use them.
+    selection_marks: dict[str, dict[str, str]] = msgspec.field(default_factory=dict)
     date_orders: dict[str, str] = msgspec.field(default_factory=dict)
     date_rules: ValueRules = ValueRules()  # only the fields that describe spellings of dates
     # False only if the vocabularies and levels are those of a frozen reader without that step.
@@ -36,6 +38,7 @@ class StoredSchema(Spec, frozen=True, kw_only=True):
 
     def __post_init__(self) -> None:
         tables = [self.column_decimal_marks, *self.text_marks.values()]
+        tables += self.selection_marks.values()
         marks = {self.decimal_mark, self.missing_value_mark}.union(*(x.values() for x in tables))
         for mark in marks - {".", ",", None}:
             raise ValueError(f"decimal mark {mark!r} must be '.' or ','")

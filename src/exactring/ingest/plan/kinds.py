@@ -38,6 +38,8 @@ def assign_kinds(plan: ReadPlan, samples: dict[str, ColumnSample]) -> ReadPlan:
     features: dict[str, ColumnKind] = dict.fromkeys(roles.categorical, "text")
     for name in roles.numeric:
         features[name] = "date" if profiles.infer_kind(name, True) == "date" else "number"
+        if name not in filled_names and name in roles.compared:  # as for key_kinds below
+            features[name] = plan.feature_kinds.get(name, features[name])
     features |= {name: profiles.infer_kind(name) for name in inferred_names}
     if not (features := plan.stored.feature_kinds if roles.has_stored_features else features):
         raise InputError(f"no feature column is left among {list(plan.spellings.values())}")

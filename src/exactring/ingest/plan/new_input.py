@@ -18,7 +18,7 @@ from msgspec.structs import replace
 from exactring.datasets.manifest import OTHER_CATEGORY, ColumnKind, ValueRules
 from exactring.datasets.stored_schema import StoredSchema
 from exactring.engines.parallel import OrderedPool
-from exactring.ingest.plan.notation_decisions import NotationDecider, may_group_with_points
+from exactring.ingest.plan.notation_decisions import NotationDecider
 from exactring.ingest.plan.notation_evidence import NotationEvidence, gather_notation_evidence
 from exactring.ingest.plan.read_plan import ColumnRoles, PlannedNotation, ReadPlan, Split
 from exactring.ingest.plan.split_reader import PARQUET_READ_AHEAD_SHARE, list_loaders, locate_chunks
@@ -85,7 +85,8 @@ def refuse_ambiguous_categories(
     """Raise CellError for a category like 2.000 whose embedding row depends on an assumed mark.
 
     names are the categorical features. The assumed reading is accepted if the other is no known
-    category, and if it either is the cell as written or suits the separator of the file.
+    category. Where the separator of the file suggests another mark, it must also be the cell as
+    it is written.
     """
     notation = chunk.notation
     if not (isinstance(notation, PlannedNotation) and notation.applies_mark_to_keys):
@@ -102,7 +103,8 @@ def refuse_ambiguous_categories(
             readings.append((keys.take(codes), find_categories(keys.fill_null(""), indices)[codes]))
         (keys, assumed), (_, other) = readings
         is_doubtful = other != OTHER_CATEGORY
-        if (mark == ".") == may_group_with_points(chunk.separator):
+        is_open = "." in notation.decisions.number_format.ambiguous_marks
+        if shape == "1.234" and (is_open or (mark, chunk.separator) == (".", ";")):
             is_doubtful |= convert_to_mask(pc.not_equal(keys, pc.utf8_trim(column.cells, SPACES)))
         refuse_ambiguous_marks(column, has_shape & (other != assumed) & is_doubtful)
 

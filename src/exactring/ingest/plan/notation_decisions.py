@@ -5,9 +5,6 @@ from collections.abc import Iterable, Iterator
 
 from msgspec.structs import replace
 
-from exactring.datasets.manifest import ValueRules
-from exactring.datasets.stored_notation import copy_date_rules
-from exactring.datasets.stored_schema import StoredSchema
 from exactring.ingest.plan.notation_evidence import NotationEvidence
 from exactring.ingest.plan.read_plan import PlannedNotation, ReadPlan, SourceNotation
 from exactring.ingest.values.key_shapes import AMBIGUOUS_PATTERNS
@@ -19,11 +16,6 @@ from exactring.ingest.values.number_shapes import (
     TRAILING_ZERO,
     UNAMBIGUOUS_MARK,
 )
-
-
-def may_group_with_points(separator: str | None) -> bool:
-    """Unless a file needs another separator than the comma, 1.234 usually is a fraction."""
-    return separator not in (None, ",")
 
 
 class NotationDecider:
@@ -73,7 +65,8 @@ class NotationDecider:
         evidence, separator = self._sources[source_index], self._plan.separators.get(source_index)
         marks = self._list_marks()
         own_mark = self._plan.dialect.decimal_mark or evidence.decimal_mark
-        mark, may_group = own_mark or _get_only(marks), may_group_with_points(separator)
+        # Unless a file needs another separator than the comma, 1.234 usually is a fraction.
+        mark, may_group = own_mark or get_only_choice(marks), separator not in (None, ",")
         if mark is None:
             number_format = NumberFormat(".", ".," if may_group or "," in marks else ",")
         elif own_mark or mark == "." or may_group or (mark, separator) in self._shown_marks:
@@ -92,39 +85,6 @@ class NotationDecider:
             notation,
             doubtful_marks=dict(self._list_doubtful_marks(evidence, reader)),
             assumed_shapes=frozenset(() if own_mark else self._list_assumed(evidence, reader)),
-        )
-
-    def build_schema(self, notations: dict[int, SourceNotation]) -> StoredSchema:
-        """Return the decisions on which all sources agree, or else the stored ones."""
-        plan, stored = self._plan, self._stored
-        text_marks = defaultdict[tuple[str, str], set[str]](set)
-        orders = defaultdict[str, set[str]](set)
-        for index, notation in notations.items():
-            evidence, reader = self._sources[index], PlannedNotation(plan, notation)
-            for name, shape in evidence.text_shapes:
-                key_format = reader.find_key_format(name, shape)
-                if plan.feature_kinds.get(name) == "text" or reader.get_kind(name) != "number":
-                    text_marks[name, shape].add(reader.find_text_mark(name, shape))
-                elif shape in AMBIGUOUS_PATTERNS and shape[1] not in key_format.ambiguous_marks:
-                    text_marks[name, shape].add(key_format.decimal_mark)
-            for name in evidence.ordered_names & notation.date_orders.keys():
-                orders[name].add(notation.date_orders[name])
-        kept = {n: dict(x) for n, x in stored.text_marks.items() if n not in self._column_marks}
-        for (name, shape), choices in sorted(text_marks.items()):
-            if mark := _get_only(choices):
-                kept.setdefault(name, {}).setdefault(shape, mark)
-        marks = self._list_marks()
-        missing_value_marks = (item.decimal_mark or "." for item in notations.values())
-        merged = {name: {order} for name, order in stored.date_orders.items()} | orders
-        return replace(
-            stored,
-            feature_kinds=plan.feature_kinds,
-            decimal_mark=plan.dialect.decimal_mark or _get_only(marks),
-            column_decimal_marks=stored.column_decimal_marks | self._column_marks,
-            missing_value_mark=stored.missing_value_mark or _get_only(missing_value_marks),
-            text_marks=kept,
-            date_orders={name: order for name in merged if (order := _get_only(merged[name]))},
-            date_rules=copy_date_rules(plan.rules, ValueRules()),
         )
 
     def _list_marks(self) -> list[str | None]:
@@ -151,7 +111,7 @@ class NotationDecider:
         for name, shape in evidence.text_shapes | key_shapes:
             _, mark = self._first_marks.get((name, shape), (0, None))
             if plan.key_kinds.get(name) == "number" and name not in plan.feature_kinds:
-                mark = _get_only(self._column_choices[name]) or mark
+                mark = get_only_choice(self._column_choices[name]) or mark
             if mark and not plan.dialect.decimal_mark:
                 text_marks[name][shape] = mark
         return dict(text_marks)
@@ -160,7 +120,7 @@ class NotationDecider:
         self, evidence: NotationEvidence, reader: PlannedNotation
     ) -> Iterator[tuple[str, str]]:
         stored = self._stored
-        is_shown = _get_only(mark for mark, _ in self._shown_marks) is not None
+        is_shown = get_only_choice(mark for mark, _ in self._shown_marks) is not None
         for name, shape in () if is_shown else evidence.text_shapes - self._first_marks.keys():
             has_own_mark = name in self._column_marks or name in stored.column_decimal_marks
             if has_own_mark or shape in stored.text_marks.get(name, {}):
@@ -198,7 +158,7 @@ class NotationDecider:
             for other in feature_names & shown.keys():  # unless it has its order of those sources
                 if not any(orders.get(other) == shown[other] for orders in known):
                     choices.add(shown[other])
-            if order := shown.get(name) or _get_only(choices):
+            if order := shown.get(name) or get_only_choice(choices):
                 yield name, order
 
 
@@ -221,6 +181,6 @@ def is_read_alike(old: PlannedNotation, new: PlannedNotation, cells: NotationEvi
     )
 
 
-def _get_only(choices: Iterable[str | None]) -> str | None:
+def get_only_choice(choices: Iterable[str | None]) -> str | None:
     distinct = set(choices)
     return distinct.pop() if len(distinct) == 1 else None

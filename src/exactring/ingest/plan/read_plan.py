@@ -143,6 +143,7 @@ class PlannedNotation(Notation):
     ) -> None:
         self._plan, self.decisions, self._selection = plan, decisions, selection
         stored, self._column_marks = plan.stored, plan.get_column_marks()
+        self._stored_marks = [stored.text_marks]
         self.removes_text_guards = stored.removes_text_guards
         self.applies_mark_to_keys = self.adds_leading_zeros = stored.applies_mark_to_keys
         # An entry also keeps its column out of the stacks, whose columns share one format.
@@ -153,6 +154,7 @@ class PlannedNotation(Notation):
         """Excluded rows may have another currency, so the result records its own."""
         notation = PlannedNotation(self._plan, self._selection or self.decisions)
         notation.currencies = {}
+        notation._stored_marks.insert(0, self._plan.stored.selection_marks)
         return notation
 
     def get_kind(self, name: str) -> ColumnKind | None:
@@ -164,16 +166,16 @@ class PlannedNotation(Notation):
     def find_number_format(self, name: str, shape: str | None = None) -> NumberFormat:
         decisions = self.decisions
         if name not in decisions.number_formats and self.get_feature_kind(name) != "number":
-            marks = decisions.text_marks.get(name, {}) | self._plan.stored.text_marks.get(name, {})
-            if shape in marks:
-                return NumberFormat(marks[shape])
+            mark = self._get_stored_mark(name, shape or "")
+            if mark := mark or decisions.text_marks.get(name, {}).get(shape or ""):
+                return NumberFormat(mark)
         return decisions.number_formats.get(name, decisions.number_format)
 
     def find_text_mark(self, name: str, shape: str) -> str:
         stored = self._plan.stored
         return (
             self._column_marks.get(name)
-            or stored.text_marks.get(name, {}).get(shape)
+            or self._get_stored_mark(name, shape)
             or self._plan.dialect.decimal_mark
             or stored.column_decimal_marks.get(name)
             or self.decisions.text_marks.get(name, {}).get(shape)
@@ -195,3 +197,7 @@ class PlannedNotation(Notation):
 
     def find_date_order(self, name: str) -> str | None:
         return self.decisions.date_orders.get(name)
+
+    def _get_stored_mark(self, name: str, shape: str) -> str | None:
+        marks = (table.get(name, {}).get(shape) for table in self._stored_marks)
+        return next(filter(None, marks), None)

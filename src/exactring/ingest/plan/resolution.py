@@ -34,6 +34,7 @@ from exactring.ingest.plan.notation_evidence import (
 )
 from exactring.ingest.plan.read_plan import PlannedNotation, ReadPlan, SourceNotation, Split
 from exactring.ingest.plan.sampling import sample_columns, survey_columns
+from exactring.ingest.plan.schema import build_schema
 from exactring.ingest.plan.split_reader import SelectRows, read_included_rows
 from exactring.ingest.plan.splitting import assign_first_indices
 from exactring.ingest.values.notation import NumberFormat
@@ -152,7 +153,6 @@ def _revise_notations(
         )
         for index, old in plan.notations.items()
     }
-    schema = decider.build_schema(notations)
     # Where the included rows of a source show no notation, the exclusions may have removed it.
     open_indices = {
         index
@@ -165,7 +165,7 @@ def _revise_notations(
     results = engine.map_tasks(_survey_selection, [(plan, i, select_rows) for i, _ in splits])
     for (_, source_index), selecting in zip(splits, results, strict=True):
         decider.add_evidence(source_index, selecting)
-    return replace(
+    plan = replace(
         plan,
         notations=notations,
         selection_notations={
@@ -173,8 +173,8 @@ def _revise_notations(
         },
         currencies={name: items[0] for name, items in total.currencies.items() if len(items) > 1}
         | plan.currencies,
-        schema=schema,
     )
+    return replace(plan, schema=build_schema(plan, by_source))
 
 
 def _list_hidden_names(source: ReadEvidence, total: NotationEvidence) -> frozenset[str]:

@@ -40,7 +40,7 @@ def check_columns(
     names = [item.rpartition("=")[0] for item in rules if "=" in item]
     if plan.roles.has_stored_features:  # the rules were checked when they were stored
         names = []
-    present = {name for layout in layouts.values() for name in layout.spellings}
+    present = {name for x in layouts.values() for name in (*x.spellings, x.range_index_name)}
     if absent := [
         spelling
         for spelling in dict.fromkeys((*names, *options.ignore, *plan.get_column_marks()))

@@ -22,6 +22,7 @@ from exactring.ingest.sources.csv.blocks import (
 )
 from exactring.ingest.sources.csv.reader import ByteRange, CsvHead, read_csv_head
 from exactring.ingest.sources.csv.summary_rows import ProbeSums, encode_sums_as_state, sum_probes
+from exactring.ingest.sources.data_frames import find_range_index
 from exactring.ingest.sources.listing import Source
 
 PARQUET_SPLIT_BYTES = 128 << 20  # before compression
@@ -38,6 +39,7 @@ class SourceLayout(Struct, frozen=True, kw_only=True):
     read_names: frozenset[str]
     text_typed_names: frozenset[str]
     index_names: frozenset[str]  # the required columns that are a row index
+    range_index_name: str | None  # no column, but --ignore may name it
     warnings: list[str]
 
 
@@ -52,6 +54,7 @@ def read_layout(plan: ReadPlan, source_index: int) -> SourceLayout | None:
     source, warnings, index_names = plan.sources[source_index], list[str](), set[str]()
     request = replace_fields(plan.build_request(warnings.append), report_index=index_names.add)
     whole, separator, typed_names = Split(source_index=source_index), None, set[str]()
+    range_index_name = None
     if source.format == "csv":
         if (head := read_csv_head(source, request)) is None:
             return None
@@ -62,6 +65,8 @@ def read_layout(plan: ReadPlan, source_index: int) -> SourceLayout | None:
     elif layout := read_arrow_layout(source, request):
         selection, schema, groups = layout
         splits = list(_join_row_groups(whole, groups))
+        if index := find_range_index(schema, sum(row_count for row_count, _ in groups)):
+            range_index_name = normalize_name(index.name)
         typed_names = {normalize_name(x.name) for x in schema if not may_hold_text(x.type)}
     else:
         return None
@@ -73,6 +78,7 @@ def read_layout(plan: ReadPlan, source_index: int) -> SourceLayout | None:
         read_names=names,
         text_typed_names=names - typed_names,
         index_names=frozenset(index_names),
+        range_index_name=range_index_name,
         warnings=warnings,
     )
 
