@@ -99,7 +99,6 @@ def test_range_selects_an_undeclared_key_that_is_a_missing_value(preparer):
     assert select_rows(preparer, range(997, 1003), bounds, **options) == [1, 2, 3]
 
 
-@expect_failure("in a comma-separated file without a decimal mark, 2,0 may be a list of codes")
 def test_zero_fraction_of_a_comma_separated_file_is_its_integer(preparer):
     result = preparer.prepare_text(format_table(["2,0", "2", "A"] * 2), categorical=["id"])
     assert result.manifest.preprocessing.categorical_columns[0].cardinality == 4

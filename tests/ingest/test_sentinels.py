@@ -8,7 +8,7 @@ import pytest
 
 from exactring.errors import InputError
 from exactring.ingest.options import Dialect
-from tests.support.tables import format_csv
+from tests.support.tables import assert_batches_equal, format_csv
 
 GENERATOR = np.random.default_rng(0)
 SCORES = GENERATOR.normal(690, 70, 500).clip(300, 850).round().tolist()
@@ -51,8 +51,11 @@ def test_isolated_code_is_refused_with_the_options_that_make_it_missing(preparer
     result = preparer.prepare_inputs(table, missing_values=declared)
     assert result.manifest.index_hash == clean.manifest.index_hash
     released = preparer.prepare_inputs(table, dialect=Dialect(reader_version=2), format_version=3)
-    assert preparer.prepare_inputs(table, numeric=["x"]).dataset_hash == released.dataset_hash
-    assert preparer.prepare_inputs(table, preprocessing=preparer.output)[0] == released[0]
+    expected = preparer.read_records()
+    accepted = preparer.prepare_inputs(table, numeric=["x"])
+    assert accepted.manifest.preprocessing == released.manifest.preprocessing
+    assert_batches_equal(preparer.read_records(), expected)
+    assert preparer.prepare_inputs(table, preprocessing=preparer.output)[0] == accepted[0]
 
 
 @pytest.mark.parametrize(

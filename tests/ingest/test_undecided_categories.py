@@ -33,7 +33,8 @@ def test_row_without_a_mark_has_its_category_of_every_file_or_is_refused(prepare
                 dialect = Dialect(decimal_mark=mark)
                 assert encode_first_row(preparer, cell, dialect=dialect) == category
             for separator in ",;\t":
-                if readings[1] in known:
+                is_respelled = cell.endswith("0") and readings[0] in known and separator != ","
+                if readings[1] in known or is_respelled:
                     with pytest.raises(InputError, match="could be decimal or group thousands"):
                         encode_first_row(preparer, cell, separator=separator)
                 else:
@@ -70,24 +71,32 @@ def test_known_category_scores_alike_in_every_batch_or_is_refused(preparer, keys
             assert encode_cells(preparer, [cell], ["20"], separator) == [category]
         except InputError as error:
             assert "could be decimal or group thousands" in str(error)
-            assert mark != (training_mark or ".") or keys in ([1.125, 1125], [2, 2000])
+            may_group = separator == ";" or (separator == "\t" and not training_mark)
+            has_two_readings = keys in ([1.125, 1125], [2, 2000]) or (may_group and cell == "7.000")
+            assert mark != (training_mark or ".") or has_two_readings
 
 
-@pytest.mark.xfail(strict=True, reason="alone, the row has the bytes of the known key 2")
-def test_unknown_category_whose_other_reading_is_known_scores_alike_in_every_batch(preparer):
-    prepare_keys(preparer, [2, 7], None)
-    expected = encode_cells(preparer, ["2.000", "7"], ["20", "21,5"], ";")[:1]
-    assert encode_cells(preparer, ["2.000"], ["20"], ";") == expected
+@pytest.mark.parametrize("training_mark", [None, "."])
+def test_unknown_category_whose_other_reading_is_known_is_refused(preparer, training_mark):
+    prepare_keys(preparer, [2, 7], training_mark)
+    assert encode_cells(preparer, ["2.000", "7"], ["20", "21,5"], ";")[0] == OTHER_CATEGORY
+    with pytest.raises(InputError, match="could be decimal or group thousands"):
+        encode_cells(preparer, ["2.000"], ["20"], ";")
 
 
 @pytest.mark.parametrize("separator", ",;\t|")
 @pytest.mark.parametrize("pattern", ["{:g}", "{:.3f}"])
 @pytest.mark.parametrize("keys", [[1.125, 2.25, 2.0], [0.5, 1.125, 1125.0]])
-def test_float_categories_need_no_mark_in_any_export(preparer, separator, pattern, keys):
+def test_float_categories_need_a_mark_only_if_numbers_do(preparer, separator, pattern, keys):
     expected = prepare_keys(preparer, keys, None)
     cells = list(map(pattern.format, keys))
-    assert encode_cells(preparer, cells, ["21"] * 3, separator) == expected
-    select_rows(preparer, cells * 2, separator=separator, preprocessing=preparer.output)
+    options = {}
+    if "2.000" in cells and separator != ",":  # as in a column of numbers, no cell shows the mark
+        with pytest.raises(InputError, match="could be decimal or group thousands"):
+            encode_cells(preparer, cells, ["21"] * 3, separator)
+        options = {"dialect": Dialect(decimal_mark=".")}
+    assert encode_cells(preparer, cells, ["21"] * 3, separator, **options) == expected
+    select_rows(preparer, cells * 2, separator=separator, preprocessing=preparer.output, **options)
     assert preparer.read_records().categories[:3, 0].tolist() == expected
 
 

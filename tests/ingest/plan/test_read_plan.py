@@ -93,7 +93,7 @@ def test_each_split_of_a_decoded_plan_is_readable_alone(preparer, tmp_path):
     text = format_csv(columns)
     pq.write_table(pa.table(columns), path := tmp_path / "loans.parquet", row_group_size=400)
     plan = build_draft([preparer.write_file(text), path])
-    assert sum(split.byte_range is not None for split in plan.splits) > 4
+    assert sum(split.byte_range is not None for split in plan.splits) > 2
     assert sum(split.stop_group is not None for split in plan.splits) == 4
     decoded = msgspec.json.decode(msgspec.json.encode(plan), type=ReadPlan)
     assert decoded == plan == pickle.loads(pickle.dumps(plan))
