@@ -101,4 +101,5 @@ def guess_notations(plan: ReadPlan, select_rows: SelectRows | None) -> ReadPlan:
         if chunk.row_count and needed.isdisjoint(decider.list_open_names(source_index, evidence)):
             break
     notations = {index: decider.decide_notation(index) for index in range(len(plan.sources))}
-    return replace(plan, notations=notations, selection_notations={}, currencies={})
+    selection = plan.notations | plan.selection_notations  # select_rows must select the same rows
+    return replace(plan, notations=notations, selection_notations=selection, currencies={})

@@ -104,7 +104,7 @@ def refuse_ambiguous_categories(
         (keys, assumed), (_, other) = readings
         is_doubtful = other != OTHER_CATEGORY
         is_open = "." in notation.decisions.number_format.ambiguous_marks
-        if shape == "1.234" and (is_open or (mark, chunk.separator) == (".", ";")):
+        if mark == "." and (is_open or chunk.separator == ";"):
             is_doubtful |= convert_to_mask(pc.not_equal(keys, pc.utf8_trim(column.cells, SPACES)))
         refuse_ambiguous_marks(column, has_shape & (other != assumed) & is_doubtful)
 
