@@ -13,9 +13,17 @@ import pytest
 
 from exactring.audit.rebuild import rebuild_dataset
 from exactring.errors import InputError, MismatchError
-from tests.support.audit.rebuild import JOB, build_bundle, build_rows, edit_lineage, write_rows
+from tests.support.audit.rebuild import (
+    JOB,
+    build_bundle,
+    build_rows,
+    define_format_fixture,
+    erase_with_notes,
+    write_rows,
+)
 from tests.support.bundles import train_and_export
 
+format_version = define_format_fixture(3, 4)
 EXCLUDED_INDICES = 0, 17, 599
 IGNORED = ["id", "note", "zip", "fee", "ratio", "created", "vintage", "paid", "rate"]
 
@@ -96,7 +104,7 @@ def write_records(path, records, format_record=format_export, erasure=None):
 
 
 @pytest.fixture(scope="module")
-def erased_bundle(tmp_path_factory):
+def erased_bundle(tmp_path_factory, format_version):
     directory = tmp_path_factory.mktemp("erased")
     source = write_records(directory / "loans.csv", build_records())
     rows = [(index, index + 1) for index in EXCLUDED_INDICES]
@@ -165,15 +173,6 @@ def test_ignored_column_of_any_type_survives_an_erasure(tmp_path, cell):
     assert rebuild_dataset(bundle, source, tmp_path / "out").unmatched_sources == [str(source)]
 
 
-def test_lineage_without_cell_hashes_accepts_an_erasure(tmp_path):
-    source = write_rows(tmp_path / "a.csv", build_rows(0))
-    bundle = build_bundle(tmp_path, source, keys=["id"], excluded_rows=[(0, 1)])
-    edit_lineage(bundle, lambda item: item["dataset"]["sources"][0].pop("cell_hashes", None))
-    write_rows(source, build_rows(0)[1:])
-    (warning,) = rebuild_dataset(bundle, source, tmp_path / "out").warnings
-    assert warning.endswith("gives the same encoded records")
-
-
 @pytest.mark.parametrize("erasure", ["blank", "delete"])
 def test_bundle_of_a_dataset_from_erased_files_rebuilds(erased_bundle, tmp_path, erasure):
     source = write_records(tmp_path / "loans.csv", build_records(), erasure=erasure)
@@ -191,21 +190,6 @@ def test_float32_amounts_may_be_saved_as_text(tmp_path, number_type):
     rows = build_rows(0).set_column(1, "income", amounts.cast(number_type))
     copy = write_rows(tmp_path / "a.csv", rows[1:])
     assert rebuild_dataset(bundle, copy, tmp_path / "out").unmatched_sources == [str(source)]
-
-
-def erase_with_notes(directory, notes, saved_notes, edit_document=lambda _: None):
-    """Return the result of `rebuild` after an erasure that also replaces the ignored column."""
-
-    def write_source(cells, start):
-        rows = build_rows(0).set_column(2, "note", pa.array(cells * 20))[start:]
-        if isinstance(cells[0], str):
-            return write_rows(directory / "a.csv", rows)
-        pq.write_table(rows, directory / "a.parquet")
-        return directory / "a.parquet"
-
-    bundle = build_bundle(directory, write_source(notes, 0), keys=["id"], excluded_rows=[(0, 1)])
-    edit_lineage(bundle, edit_document)
-    return rebuild_dataset(bundle, write_source(saved_notes, 1), directory / "out")
 
 
 @pytest.mark.parametrize(
@@ -247,23 +231,8 @@ def test_converted_texts_are_named_and_not_refused(tmp_path):
 
 
 def test_replaced_identifiers_are_refused(tmp_path):
-    with pytest.raises(MismatchError, match="column 'note'"):
+    with pytest.raises(MismatchError, match=r"columns? \[?'note'"):
         erase_with_notes(tmp_path, ["L1", "L2"], ["OTHER-L1", "OTHER-L2"])
-
-
-@pytest.mark.xfail(strict=True, reason="the edit cannot be told from a conversion by a tool")
-def test_edit_outside_the_stable_forms_is_refused(tmp_path):
-    with pytest.raises(MismatchError):
-        erase_with_notes(tmp_path, ["09:30", "10:30"], ["09:30", "11:30"])
-
-
-@pytest.mark.xfail(strict=True, reason="an earlier release stored no hash of the included cells")
-def test_lineage_without_cell_hashes_refuses_an_edit(tmp_path):
-    def remove_hashes(document):
-        del document["dataset"]["sources"][0]["cell_hashes"]
-
-    with pytest.raises(MismatchError):
-        erase_with_notes(tmp_path, ["L1", "L2"], ["L1", "L3"], remove_hashes)
 
 
 def test_unchanged_cell_may_be_read_with_another_decimal_mark(tmp_path):

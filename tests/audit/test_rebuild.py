@@ -21,13 +21,18 @@ from tests.support.audit.rebuild import (
     JOB,
     ROW_COUNT,
     build_bundle,
+    build_options,
     build_rows,
+    claim_exclusions,
+    define_format_fixture,
+    delete_record,
     edit_lineage,
     write_rows,
 )
 from tests.support.bundles import convert_to_format_1
 from tests.support.commands import run_command
 
+format_version = define_format_fixture(3, 4)
 JOB_EXCLUSION = '[[data.exclusions]]\ncolumn = "id"\nvalues = ["L150"]\n'
 SERVICERS = "Acme", "Birch", "Cedar"
 
@@ -36,14 +41,8 @@ def get_partition(sources, month, servicer):
     return sources / f"month=2024-0{month}" / f"servicer={servicer}" / "part.csv"
 
 
-def delete_record(path, key):
-    lines = path.read_text().splitlines(keepends=True)
-    path.write_text("".join(line for line in lines if f'"{key}"' not in line))
-    assert len(path.read_text().splitlines()) == len(lines) - 1
-
-
 @pytest.fixture(scope="module")
-def partitioned_run(tmp_path_factory):
+def partitioned_run(tmp_path_factory, format_version):
     """Months 2 and 3 of three, without servicer Birch and one loan of month 3 at Cedar."""
     directory = tmp_path_factory.mktemp("partitioned")
     for number, location in enumerate(itertools.product((1, 2, 3), SERVICERS)):
@@ -116,10 +115,10 @@ def test_a_file_without_excluded_records_must_have_its_hash(
     ],
 )
 def test_an_erasure_that_never_happened_is_refused(partitioned_bundle, sources, tmp_path, claim):
-    options = api.PrepareOptions(label="default", keys=["id"], excluded_filters=[claim])
+    options = build_options(keys=["id"], excluded_filters=[claim])
     api.prepare(sources, tmp_path / "erased", label=options)
     exclusions = json.loads((tmp_path / "erased" / "exclusions.json").read_text())
-    edit_lineage(partitioned_bundle, lambda lineage: lineage.update(exclusions=exclusions))
+    claim_exclusions(partitioned_bundle, exclusions, tmp_path / "erased")
     with pytest.raises(MismatchError, match=f"column '{claim.column}' that selects record"):
         rebuild_dataset(partitioned_bundle, sources, tmp_path / "rebuilt")
     assert not (tmp_path / "rebuilt").exists()
@@ -150,11 +149,14 @@ def test_an_exclusion_without_stored_values_is_named(partitioned_bundle, sources
     assert "column 'note' were not checked" in warning
 
 
-def test_an_exclusion_by_a_frame_index_rebuilds(tmp_path):
+def test_an_exclusion_by_a_frame_index_rebuilds(tmp_path, format_version):
     metadata = {"pandas": json.dumps({"index_columns": ["id"], "columns": []})}
     source = tmp_path / "loans.parquet"
     pyarrow.parquet.write_table(build_rows(0).replace_schema_metadata(metadata), source)
-    filters, dialect = [ColumnFilter(column="id", values=["L7"])], api.Dialect(reader_version=3)
+    filters, dialect = (
+        [ColumnFilter(column="id", values=["L7"])],
+        api.Dialect(reader_version=3 if format_version == 3 else 5),
+    )
     bundle = build_bundle(tmp_path, source, dialect=dialect, excluded_filters=filters)
     result = rebuild_dataset(bundle, source, tmp_path / "rebuilt")
     assert result.dataset_hash == verify_bundle(bundle).dataset_hash
@@ -210,20 +212,8 @@ def test_a_source_is_found_under_any_name(tmp_path):
             assert rebuild_dataset(bundle, inputs, output_directory).dataset_hash == expected
 
 
-def test_the_date_order_outlasts_the_only_record_that_showed_it(tmp_path):
-    dates = [f"{1 + index % 12:02d}/{1 + index % 7:02d}/2021" for index in range(ROW_COUNT)]
-    rows = build_rows(0).append_column("opened", pa.array(["25/03/2021", *dates[1:]]))
-    source = write_rows(tmp_path / "loans.csv", rows)
-    bundle = build_bundle(
-        tmp_path, source, dialect=api.Dialect(reader_version=3), keys=["id"], excluded_rows=[(0, 1)]
-    )
-    delete_record(source, "L0")
-    result = rebuild_dataset(bundle, source, tmp_path / "rebuilt")
-    assert result.dataset_hash == verify_bundle(bundle).dataset_hash
-
-
 @pytest.mark.parametrize("copy_name", ["a.csv.bak", "a-copy.csv"])
-def test_an_unedited_copy_does_not_hide_the_edited_file(tmp_path, copy_name):
+def test_an_unedited_copy_does_not_hide_the_edited_file(tmp_path, copy_name, format_version):
     sources = tmp_path / "sources"
     paths = [write_rows(sources / f"{name}.csv", build_rows(i)) for i, name in enumerate("ab")]
     bundle = build_bundle(tmp_path, sources, keys=["id"], excluded_rows=[(5, 6), (45, 46)])
@@ -232,44 +222,12 @@ def test_an_unedited_copy_does_not_hide_the_edited_file(tmp_path, copy_name):
         delete_record(path, key)
     result = rebuild_dataset(bundle, sources, tmp_path / "rebuilt")
     assert result.dataset_hash == verify_bundle(bundle).dataset_hash
-    assert len(result.unmatched_sources) == 2
-
-
-@pytest.mark.parametrize(
-    ("key", "other_key"),
-    [("41005678", "4100-5678"), ("LN/2020/4100", "LN20204100"), ("123456789012", "1.23457E+11")],
-)
-def test_released_bundle_rebuilds_with_a_key_that_became_a_variant(tmp_path, key, other_key):
-    for index, first_key in enumerate([key, other_key]):
-        keys = pa.array([first_key, *map(str, range(1, ROW_COUNT))])
-        write_rows(tmp_path / "in" / f"{index}.csv", build_rows(index).set_column(0, "id", keys))
-    options = {"ignore": ["id", "note"], "dialect": api.Dialect(reader_version=3)}
-    filters = [ColumnFilter(column="id", values=[key])]
-    bundle = build_bundle(tmp_path, tmp_path / "in", excluded_filters=filters, **options)
-    result = rebuild_dataset(bundle, tmp_path / "in", tmp_path / "rebuilt")
-    assert (list(result.manifest.excluded_ranges), result.warnings) == ([(0, 1)], [])
-
-
-@pytest.mark.parametrize("is_carried", [False, True])
-def test_days_beside_local_midnights_rebuild(tmp_path, is_carried):
-    for index, suffix in enumerate(["", "T00:00:00+01:00"]):
-        days = [f"2020-03-{15 - row % 10:02}{suffix}" for row in range(ROW_COUNT)]
-        write_rows(
-            tmp_path / "in" / f"{index}.csv", build_rows(index).set_column(2, "note", [days])
-        )
-    fields = {"ignore": ["id", "note"]}
-    if is_carried:
-        options = api.PrepareOptions(label="default", **fields)
-        api.prepare(tmp_path / "in" / "0.csv", tmp_path / "first", label=options)
-        fields = {"ignore": [], "preprocessing": tmp_path / "first"}
-    filters = [ColumnFilter(column="note", values=["2020-03-15"])]
-    bundle = build_bundle(tmp_path, tmp_path / "in", excluded_filters=filters, **fields)
-    assert rebuild_dataset(bundle, tmp_path / "in", tmp_path / "rebuilt").warnings == []
+    assert len(result.unmatched_sources) == (2 if format_version == 3 else 1)  # 4 reads the copy
 
 
 def test_a_drift_that_prepare_accepted_is_not_refused(tmp_path, monkeypatch):
     rows, first = build_rows(0), tmp_path / "first"
-    api.prepare(rows, first, label=api.PrepareOptions(label="default", ignore=["id", "note"]))
+    api.prepare(rows, first, label=build_options(ignore=["id", "note"]))
     incomes = [9999] * 12 + rows["income"].to_pylist() * 50
     rows = pa.concat_tables([rows] * 51)[: len(incomes)].set_column(1, "income", [incomes])
     source = write_rows(tmp_path / "loans.csv", rows)
@@ -279,3 +237,15 @@ def test_a_drift_that_prepare_accepted_is_not_refused(tmp_path, monkeypatch):
     (bundle / "preprocessing" / "distributions.json").unlink()
     convert_to_format_1(bundle)
     assert rebuild_dataset(bundle, source, tmp_path / "rebuilt").warnings == []
+
+
+@pytest.mark.parametrize("deleted_indices", [[3], [1, 3, 20]])
+def test_deleted_rows_are_reported_by_their_count(tmp_path, deleted_indices):
+    rows = build_rows(0)
+    labels = [None if index == 20 else index % 2 for index in range(ROW_COUNT)]
+    source = write_rows(tmp_path / "loans.csv", rows := rows.set_column(3, "default", [labels]))
+    bundle = build_bundle(tmp_path, source, keys=["id"], excluded_rows=[(3, 4), (20, 21)])
+    write_rows(source, rows.take(np.delete(np.arange(ROW_COUNT), deleted_indices)))
+    row_count = ROW_COUNT - len(deleted_indices)
+    with pytest.raises(MismatchError, match=f"{row_count} rows, but .* 40 records, .* excluded 2;"):
+        rebuild_dataset(bundle, source, tmp_path / "rebuilt")

@@ -1,5 +1,7 @@
 """An interrupted and repeated `rebuild` gives the verdict of an uninterrupted one."""
 
+from unittest.mock import Mock
+
 import pytest
 
 from exactring.audit.rebuild import rebuild_dataset
@@ -8,6 +10,7 @@ from tests.support.audit.rebuild import (
     ROW_COUNT,
     build_bundle,
     build_rows,
+    define_format_fixture,
     edit_lineage,
     write_rows,
 )
@@ -15,6 +18,7 @@ from tests.support.audit.rebuilt_exclusions import collect_claims
 from tests.support.exclusions import exclude_values
 from tests.support.ingest.prepare_resume import interrupt_saves
 
+format_version = define_format_fixture(3, 4)
 FILE_COUNT = 4
 
 
@@ -29,16 +33,23 @@ def erased_bundle(tmp_path, monkeypatch):
     monkeypatch.setattr(
         "exactring.compat.readers.fitting.schema.INFERENCE_ROW_COUNT", ROW_COUNT // 2
     )
+    monkeypatch.setattr("exactring.engines.task_runner.MAX_INTERVAL_S", 0)
+    monkeypatch.setattr("exactring.ingest.scan.stage.MIN_TASK_CELL_COUNT", 0)
     return bundle
 
 
 def rebuild_with_interruption(directory):
-    """Interrupt the last pass before its last file, and repeat the command."""
+    """Interrupt the last pass near its end, and repeat the command."""
     arguments = [directory / name for name in ("bundle", "loans", "rebuilt")]
     with pytest.MonkeyPatch.context() as patch, pytest.raises(KeyboardInterrupt):
         interrupt_saves(patch, 2 * FILE_COUNT + 1)
+        patch.setattr(
+            "exactring.ingest.encode.commit.commit_parts", Mock(side_effect=KeyboardInterrupt)
+        )
         rebuild_dataset(*arguments)
-    return rebuild_dataset(*arguments)
+    with pytest.MonkeyPatch.context() as patch:  # the checkpoint has every scan
+        patch.setattr("exactring.ingest.scan.task.SplitHasher", Mock(side_effect=AssertionError))
+        return rebuild_dataset(*arguments)
 
 
 def test_unchanged_files_are_accepted(erased_bundle, tmp_path):

@@ -8,7 +8,7 @@ from exactring.audit.lineage import check_excluded_rows, decode_lineage, read_ex
 from exactring.compat.dispatch import prepare_dataset
 from exactring.compat.readers.rebuild import FrozenVerifier, list_frozen_attempts, upgrade_lineage
 from exactring.datasets.manifest import Manifest, read_manifest
-from exactring.datasets.stored_exclusions import read_bundle_exclusions
+from exactring.datasets.stored_exclusions import StoredExclusions, read_bundle_exclusions
 from exactring.datasets.stored_lineage import LINEAGE_NAME, DatasetLineage, SourceRecord
 from exactring.errors import InputError, MismatchError
 from exactring.ingest.dataset_output import check_dataset_output
@@ -110,16 +110,31 @@ def _classify_error(error: Exception, has_dataset_hash: bool) -> _Failure:
 def _read_claims(bundle: Bundle) -> Claims:
     lineage, directory = _read_dataset_lineage(bundle), bundle.directory / PREPROCESSING_NAME
     manifest = read_manifest(directory, lineage.dataset_hash)
+    exclusions = read_bundle_exclusions(bundle.directory)
+    _check_exclusion_kinds(exclusions, manifest.format_version)
     return Claims(
         lineage,
         directory,
         manifest,
         *decode_options(upgrade_lineage(lineage, manifest), directory, manifest),
-        read_bundle_exclusions(bundle.directory),
+        exclusions,
         read_excluded_records(bundle, 0),
         read_excluded_records(bundle),
         bool(bundle.job.exclusions),
     )
+
+
+def _check_exclusion_kinds(exclusions: StoredExclusions, format_version: int) -> None:
+    """The values of another format would be compared with no cell, and so pass unchecked."""
+    kinds = {item.kind for item in exclusions.items} - {
+        "missing",
+        "range",
+        "distinct",
+        "unrecorded",
+    }
+    table_kinds = kinds & {"rows", "sample"}
+    if (kinds - table_kinds) if format_version > 3 else (table_kinds or exclusions.columns):
+        raise MismatchError(f"{LINEAGE_NAME} has exclusions that do not fit {format_version=}")
 
 
 def _read_dataset_lineage(bundle: Bundle) -> DatasetLineage:

@@ -1,0 +1,126 @@
+"""`rebuild` of format 4 finds every difference, and names its columns and records."""
+
+import json
+import random
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+from exactring import api
+from exactring.audit.rebuild import rebuild_dataset
+from exactring.datasets.stored_lineage import read_dataset_lineage
+from exactring.errors import MismatchError
+from tests.support.audit.rebuild import (
+    ROW_COUNT,
+    build_bundle,
+    build_options,
+    build_rows,
+    claim_exclusions,
+    edit_lineage,
+    erase_with_notes,
+    write_rows,
+)
+from tests.support.exclusions import exclude_values
+
+
+def test_a_restated_label_is_located_without_any_exclusion(tmp_path):
+    rows, source = pa.concat_tables(map(build_rows, range(200))), tmp_path / "loans.parquet"
+    pq.write_table(rows, source)
+    bundle = build_bundle(tmp_path, source, keys=["id"])
+    labels = rows["default"].to_numpy() ^ (np.arange(len(rows)) == 5000)
+    pq.write_table(rows.set_column(3, "default", [labels]), source)
+    with pytest.raises(MismatchError, match=r"records 4096 to 5119, the columns \['default'\]"):
+        rebuild_dataset(bundle, source, tmp_path / "rebuilt")
+
+
+@pytest.mark.parametrize(
+    ("old", "new"), [("10:30", "11:30"), ("paid", ""), ("2020-03-04", "2020-04-03")]
+)
+def test_an_edit_of_an_ignored_cell_is_refused(tmp_path, old, new):
+    with pytest.raises(MismatchError, match=r"columns \['note'\] differ"):
+        erase_with_notes(tmp_path, [old, old], [old, new])
+
+
+@pytest.mark.parametrize(("old", "new"), [("00123", "123"), ("$5", "€5"), ("3/4/20", "4/3/20")])
+def test_a_possible_conversion_is_never_silent(tmp_path, old, new):
+    (warning,) = erase_with_notes(tmp_path, [old, old], [old, new]).warnings
+    assert "records 0 to 39, the columns ['note'] were edited, or converted" in warning
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_each_file_may_be_erased_in_its_own_way(tmp_path, use_small_buffers, seed):
+    generator, tables = random.Random(seed), list(map(build_rows, range(36)))
+    tables = [pa.concat_tables(tables[start : start + 6]) for start in range(0, 36, 6)]
+    shares = generator.sample([0, 0.1, 0.5, 0.5, 1, 1], 6)
+    masks = [np.array([generator.random() < share for _ in range(240)]) for share in shares]
+    paths = [
+        tmp_path / "loans" / f"{index}.{'csv' if seed % 2 else 'parquet'}" for index in range(6)
+    ]
+    paths[0].parent.mkdir()
+
+    def write_file(path, table):
+        write_rows(path, table) if seed % 2 else pq.write_table(table, path, row_group_size=50)
+
+    list(map(write_file, paths, tables))
+    keys = pa.concat_tables(tables)["id"].filter(np.concatenate(masks)).to_pylist()
+    options = {"keys": ["id"], "excluded_filters": [exclude_values("id", *keys)]}
+    with pytest.MonkeyPatch.context() as patch:  # the workers have the real page layout
+        patch.setattr("exactring.datasets.pages.MAX_GROUP_COUNT", 1 << 20)
+        patch.setattr("exactring.datasets.pages.MAX_PAGE_BYTES", 1024)
+        bundle = build_bundle(tmp_path, paths, **options)
+        for attempt in range(3):
+            for path, table, mask in zip(paths, tables, masks, strict=True):
+                blanked = table.take(pa.array(np.arange(240), mask=mask))
+                write_file(path, generator.choice([table, blanked, table.filter(~mask)]))
+                if mask.all() and generator.random() < 0.5:
+                    path.unlink()
+            result = rebuild_dataset(bundle, paths[0].parent, tmp_path / f"rebuilt-{attempt}")
+            assert not any("edited" in warning for warning in result.warnings)
+
+
+@pytest.mark.parametrize(
+    "edit_dataset",
+    [
+        lambda dataset: dataset.pop("cell_hashes"),
+        lambda dataset: dataset["cell_hashes"].update(range_stops=[20, 40]),
+        lambda dataset: dataset["sources"][0].pop("records"),
+        lambda dataset: dataset["sources"][0].update(records=[0, 41]),
+        lambda dataset: dataset["sources"][0].update(included_count=38),
+        lambda dataset: dataset["sources"][0].update(row_count=41),
+        lambda dataset: dataset["options"].update(keys=[]),
+    ],
+)
+def test_counts_that_do_not_fit_the_dataset_are_refused(tmp_path, edit_dataset):
+    source = write_rows(tmp_path / "loans.csv", build_rows(0))
+    bundle = build_bundle(tmp_path, source, keys=["id"], excluded_rows=[(0, 1)])
+    edit_lineage(bundle, lambda lineage: edit_dataset(lineage["dataset"]))
+    with pytest.raises(MismatchError):
+        rebuild_dataset(bundle, source, tmp_path / "rebuilt")
+
+
+@pytest.mark.parametrize(("version", "other_version"), [(3, 4), (4, 3)])
+def test_exclusions_of_another_format_are_refused(tmp_path, version, other_version):
+    source = write_rows(tmp_path / "loans.csv", build_rows(0))
+    bundle = build_bundle(tmp_path, source, keys=["id"], format_version=version)
+    filters = [exclude_values("id", "L5")]
+    options = build_options(keys=["id"], excluded_filters=filters, format_version=other_version)
+    api.prepare(source, other := tmp_path / "other", label=options)
+    claim_exclusions(bundle, json.loads((other / "exclusions.json").read_text()), other)
+    with pytest.raises(MismatchError, match=f"do not fit format_version={version}"):
+        rebuild_dataset(bundle, source, tmp_path / "rebuilt")
+
+
+def test_the_lineage_has_the_counts_and_allow_unmatched_also_after_a_rebuild(tmp_path):
+    sources = [write_rows(tmp_path / f"{index}.csv", build_rows(index)) for index in range(2)]
+    filters = [exclude_values("id", "L5", "L45", "L46")]
+    bundle = build_bundle(
+        tmp_path, sources, keys=["id"], excluded_filters=filters, allow_unmatched=["id"]
+    )
+    rebuild_dataset(bundle, sources, tmp_path / "rebuilt")
+    for lineage in map(read_dataset_lineage, (tmp_path / "dataset", tmp_path / "rebuilt")):
+        assert lineage.options["allow_unmatched"] == ["id"]
+        assert [(x.column, x.record_counts) for x in lineage.exclusion_counts] == [("id", (1, 2))]
+        counts = [(item.records, item.included_count) for item in lineage.sources]
+        assert counts == [((0, ROW_COUNT), 39), ((ROW_COUNT, 2 * ROW_COUNT), 38)]
