@@ -37,10 +37,11 @@ CLAIMS = {
     r"bundle.json/dataset_path": None,
     r"job.json/exclusions/0/reason": ("Exclusions", "but not the reasons"),
     r"job.json/exclusions/1/.*": ("Exclusions after the last step", "NOT checked"),
-    r"lineage.json/dataset/(exactring_version|(sources|options|dialect)/.*)": (
+    r"lineage.json/dataset/(exactring_version|(sources|options|dialect|exclusion_counts)/.*)": (
         "Lineage",
         "NOT checked",
     ),
+    r"lineage.json/dataset/cell_hashes/.*": None,
     r"lineage.json/parent/(?!weights_hash).*": ("Parent bundle of the warm start", "NOT checked"),
     r"lineage.json/\w*exclusions/.*": None,
     r"events.jsonl/.*": ("Workers and failures", "the hash chain does not cover"),
@@ -102,7 +103,7 @@ def render_sections(bundle, output):
         *("bundle.json", "job.json", "ledger.jsonl", "lineage.json", "events.jsonl"),
         *(
             f"preprocessing/{name}.json"
-            for name in ("manifest", "package", "notation", "distributions")
+            for name in ("manifest", "package", "schema", "distributions")
         ),
     ],
 )

@@ -115,8 +115,11 @@ def test_exclusions_of_another_format_are_refused(tmp_path, version, other_versi
 def test_the_lineage_has_the_counts_and_allow_unmatched_also_after_a_rebuild(tmp_path):
     sources = [write_rows(tmp_path / f"{index}.csv", build_rows(index)) for index in range(2)]
     filters = [exclude_values("id", "L5", "L45", "L46")]
+    api.prepare(
+        sources, tmp_path / "first", label=build_options(keys=["id"], excluded_filters=filters)
+    )
     bundle = build_bundle(
-        tmp_path, sources, keys=["id"], excluded_filters=filters, allow_unmatched=["id"]
+        tmp_path, sources, preprocessing=tmp_path / "first", allow_unmatched=["id"]
     )
     rebuild_dataset(bundle, sources, tmp_path / "rebuilt")
     for lineage in map(read_dataset_lineage, (tmp_path / "dataset", tmp_path / "rebuilt")):

@@ -14,6 +14,7 @@ from tests.support.audit.rebuild import (
     JOB,
     ROW_COUNT,
     build_bundle,
+    build_options,
     build_rows,
     define_format_fixture,
     delete_record,
@@ -88,7 +89,7 @@ def test_days_beside_local_midnights_rebuild(tmp_path, is_carried):
         )
     fields = {"ignore": ["id", "note"]}
     if is_carried:
-        options = api.PrepareOptions(label="default", **fields)
+        options = build_options(**fields)
         api.prepare(tmp_path / "in" / "0.csv", tmp_path / "first", label=options)
         fields = {"ignore": [], "preprocessing": tmp_path / "first"}
     filters = [ColumnFilter(column="note", values=["2020-03-15"])]

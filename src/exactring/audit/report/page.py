@@ -270,6 +270,17 @@ def _build_lineage(facts: Facts) -> Iterator[Element]:
         yield _build("h3", f"Options of `prepare`, in exactring {dataset.exactring_version}")
         settings = (dataset.options | dataset.dialect).items()
         yield _build_fields({k: json.dumps(v, ensure_ascii=False) for k, v in settings if v})
+        if dataset.exclusion_counts:
+            rows = [
+                [
+                    x.column,
+                    x.exclusion,
+                    "carried over" if x.is_carried else "new",
+                    sum(x.record_counts),
+                ]
+                for x in dataset.exclusion_counts
+            ]
+            yield _build_table(["column", "exclusion", "origin", "records (NOT checked)"], rows)
     if parent is not None:
         yield _build("h3", "Parent bundle of the warm start")
         yield _build_note(

@@ -45,7 +45,10 @@ def write_records(
     """
     directory, read_plan = part_plan.staging_root / STAGED_DATASET_NAME, scanned.plan.read_plan
     plan = EncodePlan(
-        fitted.preprocessing, tuple(item.path for item in fitted.vocabularies), profile
+        fitted.preprocessing,
+        tuple(item.path for item in fitted.vocabularies),
+        profile,
+        scanned.plan.vocabularies is not None,
     )
     completed = encode_scans(runner, scanned.plan, scanned.scans, plan, part_plan)
     parts = [item.result for item in completed]

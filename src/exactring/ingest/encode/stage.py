@@ -39,7 +39,8 @@ class EncodePlan:
 
     preprocessing: Preprocessing
     vocabulary_paths: tuple[Path, ...]  # the task file of each
-    profile: TrainingProfile | None = dataclasses.field(compare=False)  # of --preprocessing
+    profile: TrainingProfile | None = dataclasses.field(compare=False)  # None skips the drift check
+    has_stored_vocabularies: bool
 
     def build_drift_check(self, allowed_names: Sequence[str] | None) -> DriftCheck | None:
         if self.profile is None:
@@ -116,5 +117,5 @@ def _encode_scan(
 
 def _load_encoder(plan: EncodePlan) -> tuple[Encoder, DriftCheck | None]:
     vocabularies = list(map(read_lookup_keys, plan.vocabulary_paths, itertools.count()))
-    encoder = Encoder(plan.preprocessing, vocabularies, are_hashed=plan.profile is not None)
+    encoder = Encoder(plan.preprocessing, vocabularies, are_hashed=plan.has_stored_vocabularies)
     return encoder, plan.build_drift_check(None)
