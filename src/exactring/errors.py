@@ -31,6 +31,12 @@ class IncompleteCopyError(ExactringError):
     exit_code = 5
 
 
+class IncompleteHandoverError(ExactringError):
+    """A machine has stopped cleanly, but no others have taken its data and its vote."""
+
+    exit_code = 6
+
+
 def build_error(exit_code: int, message: str) -> ExactringError:
     """Rebuild an error that another process reported by exit_code and message."""
     for error_type in (InputError, OverflowRefusal, MismatchError):

@@ -2,10 +2,12 @@
 
 import signal
 import sys
+import time
 
 import psutil
 import pytest
 
+from exactring.cluster.machine.leave import HANDOVER_TIMEOUT_S
 from exactring.cluster.machine.peer_registry import read_peers
 from exactring.storage.directories.history import HistoryStore
 from tests.support import commands
@@ -17,6 +19,10 @@ from tests.support.ports import find_free_ports
 from tests.support.waiting import wait_until
 
 pytestmark = pytest.mark.slow
+
+EARLY_SIGTERM_PROGRAM = (
+    "import signal; from exactring.cli.main import main;signal.raise_signal(signal.SIGTERM); main()"
+)
 
 
 @pytest.fixture
@@ -44,23 +50,43 @@ def test_machines_with_new_addresses_take_the_handover(tmp_path, cluster):
     jobs, machines = cluster
     ports = find_free_ports(2)
     for name, machine, port in zip("cd", machines[2:], ports, strict=True):
-        terminate_machines([machine])
+        terminate_machines([machine], 6)
         jobs.start_machines("--listen", f"127.0.0.1:{port}", names=name)
 
     def has_new_addresses(name):
         return {peer.address[1] for peer in read_peers(tmp_path / name).machines} >= set(ports)
 
     wait_until(lambda: all(map(has_new_addresses, "ab")), TIMEOUT_S)
-    terminate_machines(machines[:2])
+    terminate_machines(machines[:2], 6)  # they keep their votes
     for name in "cd":
         assert list((tmp_path / name).glob("runs/*/checkpoints/step-*12/*.chunks"))
 
 
 @pytest.mark.parametrize("group_size", [1, 4])
-def test_shutdown_without_a_coordinator_exits_with_0(cluster, group_size):
+def test_shutdown_without_a_coordinator_exits_with_6_without_waiting(cluster, group_size):
     machines = cluster[1]
     for start in range(0, len(machines), group_size):
-        terminate_machines(machines[start : start + group_size])
+        started_at_s = time.monotonic()
+        terminate_machines(machines[start : start + group_size], 6)
+        assert time.monotonic() - started_at_s < HANDOVER_TIMEOUT_S
+
+
+def test_machine_that_starts_after_a_shutdown_exits_with_6_without_waiting(
+    tmp_path,
+    capfd,
+    weeks,  # noqa: F811
+    monkeypatch,
+):
+    machines = weeks.start_machines(names="abc")
+    weeks.run_week(write_job_file(tmp_path / "1.toml"), "first", "--min-workers", 3)
+    for machine in machines:
+        machine.kill()
+    monkeypatch.setattr(commands, "COMMAND", [sys.executable, "-c", EARLY_SIGTERM_PROGRAM])
+    assert weeks.start_machines(names="a")[0].wait(HANDOVER_TIMEOUT_S) == 6
+    assert (
+        f"keep {tmp_path / 'a'}, because it was not handed over: no remaining machine has "
+        "confirmed the ledger of the current run, step 12 of the current run"
+    ) in capfd.readouterr().err
 
 
 def test_machine_that_gets_sigterm_during_its_start_asks_the_coordinator(
@@ -68,12 +94,6 @@ def test_machine_that_gets_sigterm_during_its_start_asks_the_coordinator(
     weeks,  # noqa: F811
     monkeypatch,
 ):
-    program = (
-        "import signal; from exactring.cluster.launch import supervisor as module;"
-        "load = module.load_worker;"
-        "module.load_worker = lambda: signal.raise_signal(signal.SIGTERM) or load();"
-        "from exactring.cli.main import main; main()"
-    )
     machines = weeks.start_machines()
     with weeks.start_week(write_job_file(tmp_path / "1.toml"), "first"):
         wait_for_status(weeks.url, lambda status: status.state == "finished")
@@ -82,23 +102,13 @@ def test_machine_that_gets_sigterm_during_its_start_asks_the_coordinator(
         wait_for_status(weeks.url, lambda status: len(status.missing_machines) == 2)
         weeks.start_machines(names="cd")
         wait_until(lambda: all(read_peers(tmp_path / name).machines for name in "cd"), TIMEOUT_S)
-        monkeypatch.setattr(commands, "COMMAND", [sys.executable, "-c", program])
+        monkeypatch.setattr(commands, "COMMAND", [sys.executable, "-c", EARLY_SIGTERM_PROGRAM])
         assert weeks.start_machines(names="a")[0].wait(TIMEOUT_S) == 0
     for name in "cd":
         assert list((tmp_path / name).glob("checkpoints/step-*12/*.chunks"))
 
 
-@pytest.mark.parametrize(
-    "coordinator_signal",
-    [
-        signal.SIGKILL,
-        signal.SIGSTOP,
-        pytest.param(
-            signal.SIGTERM,
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is a shutdown"),
-        ),
-    ],
-)
+@pytest.mark.parametrize("coordinator_signal", [signal.SIGKILL, signal.SIGSTOP, signal.SIGTERM])
 def test_machines_are_not_released_beside_replacements_that_no_leader_has_seen(
     tmp_path,
     weeks,  # noqa: F811
@@ -115,25 +125,10 @@ def test_machines_are_not_released_beside_replacements_that_no_leader_has_seen(
         wait_until(lambda: len(list(tmp_path.glob("[cd]/history/state.json"))) == 2, TIMEOUT_S)
         for machine in machines:
             machine.terminate()
-        assert [machine.wait(TIMEOUT_S) for machine in machines] == [5, 5]
+        assert [machine.wait(TIMEOUT_S) for machine in machines] == [6, 6]
 
 
-def test_restarted_worker_knows_that_its_leader_was_lost(tmp_path, weeks):  # noqa: F811
-    machines = weeks.start_machines("--workers", 1, "--threads", 1)
-    job = write_job_file(tmp_path / "1.toml", commands.ENDLESS_STEP_COUNT)
-    with weeks.start_week(job, "first"):
-        commands.wait_for_progress(weeks.url)
-    supervisor = psutil.Process(machines[0].pid)
-    [worker] = supervisor.children()
-    worker.kill()
-    [worker] = wait_until(lambda: [p for p in supervisor.children() if p != worker], TIMEOUT_S)
-    wait_until(lambda: any(c.status == "LISTEN" for c in worker.net_connections()), TIMEOUT_S)
-    for machine in machines:
-        machine.terminate()
-    assert [machine.wait(TIMEOUT_S) for machine in machines] == [5, 5]
-
-
-def test_shutdown_after_a_recomputation_of_a_stopped_job_exits_with_0(tmp_path, weeks):  # noqa: F811
+def test_shutdown_after_a_recomputation_of_a_stopped_job_does_not_wait(tmp_path, weeks):  # noqa: F811
     machines = weeks.start_machines("--threads", 1)
     job = write_job_file(tmp_path / "1.toml", commands.ENDLESS_STEP_COUNT)
     with weeks.start_week(job, "first") as coordinator:
@@ -147,11 +142,13 @@ def test_shutdown_after_a_recomputation_of_a_stopped_job_exits_with_0(tmp_path, 
         wait_until(
             lambda: all(len(read_peers(tmp_path / n).machines) == 2 for n in "abc"), TIMEOUT_S
         )
-        terminate_machines([coordinator])
-    terminate_machines(machines)
+        terminate_machines([coordinator], 0)
+    started_at_s = time.monotonic()
+    terminate_machines(machines, 6)
+    assert time.monotonic() - started_at_s < HANDOVER_TIMEOUT_S
 
 
-def test_machine_whose_worker_is_killed_knows_that_its_leader_was_lost(tmp_path, weeks):  # noqa: F811
+def test_machine_whose_worker_is_killed_without_a_leader_exits_with_6(tmp_path, weeks):  # noqa: F811
     machines = weeks.start_machines("--workers", 1, "--threads", 1)
     job = write_job_file(tmp_path / "1.toml", commands.ENDLESS_STEP_COUNT)
     with weeks.start_week(job, "first"):
@@ -160,4 +157,4 @@ def test_machine_whose_worker_is_killed_knows_that_its_leader_was_lost(tmp_path,
     worker.suspend()  # its supervisor kills it after SIGTERM
     for machine in machines:
         machine.terminate()
-    assert [machine.wait(TIMEOUT_S) for machine in machines] == [5, 5]
+    assert [machine.wait(TIMEOUT_S) for machine in machines] == [6, 6]

@@ -31,14 +31,15 @@ def bundle(tmp_path):
 
 
 @pytest.mark.slow
-def test_worker_exits_although_its_handover_service_is_paused(tmp_path, bundle):
+def test_worker_exits_although_its_agent_and_handover_service_are_paused(tmp_path, bundle):
     with ExitStack() as stack:
         _, url = start_coordinator(stack, bundle, tmp_path / "audit", "--parallel-intervals", 3)
         machine = start_machine(stack, url, tmp_path / "a")
         wait_for_status(url, lambda status: status.state == "finished")
         process = psutil.Process(machine.pid)
-        wait_until(lambda: len(process.children()) == 1)
-        process.children()[0].suspend()
+        wait_until(lambda: len(process.children(recursive=True)) == 2)
+        for child in process.children():
+            child.suspend()
         machine.terminate()
         assert machine.wait(120) == 0
 
@@ -55,8 +56,8 @@ def test_unexported_run_outlives_all_its_machines_during_a_parallel_replay(tmp_p
             wait_for_status(cluster.url, lambda s: (s.state, s.machine_count) == ("finished", 5))
             wait_until(lambda: len(read_peers(tmp_path / "a").machines) == 4)
             for names in ("a", "bc"):
-                cluster.remove_machines(names)
-            cluster.terminate_machines("de")  # a shutdown of the whole cluster
+                cluster.remove_machines(names, exit_code=6)
+            cluster.terminate_machines("de", exit_code=6)  # a shutdown of the whole cluster
         cluster.start_coordinator("--until-step", 25, "--archive-interval", 10)
         cluster.start_machines("de")
         wait_for_status(cluster.url, lambda status: status.missing_machines)
@@ -76,7 +77,7 @@ def test_machines_that_leave_before_the_first_peer_list_hand_over_to_new_ones(tm
             for name in "cd":
                 cluster.machines[name] = start_machine(stack, cluster.url, tmp_path / name)
             wait_for_status(cluster.url, lambda status: status.machine_count == 4)
-            cluster.remove_machines("ab")
+            cluster.remove_machines("ab", exit_code=6)
             for name in "cd":
                 assert list((tmp_path / name).glob("**/step-000000025/*.chunks"))
 
@@ -87,10 +88,10 @@ def test_peer_lists_wait_for_all_reports_and_name_silent_machines_but_no_leavers
     def send_report(name, now_s, is_leaving=False):
         report = PeerReport(Peer(MachineId(name, name), (name, 1), None), is_leaving)
         peers = directory.handle_report(report, now_s).peers
-        return peers and ({peer.machine.name for peer in peers.machines}, peers.lost_names)
+        return peers and {peer.machine.name for peer in peers.machines}
 
     assert [send_report(name, 100.0) for name in "abc"] == [None] * 3
-    assert send_report("a", 105.0) == ({"b", "c"}, ())
-    assert send_report("b", 107.0, is_leaving=True) == ({"a", "c"}, ("c",))
-    assert send_report("a", 110.0) == ({"c"}, ("c",))
-    assert send_report("a", 170.0) == (set(), ())
+    assert send_report("a", 105.0) == {"b", "c"}
+    assert send_report("b", 107.0, is_leaving=True) == {"a", "c"}
+    assert send_report("a", 110.0) == {"c"}
+    assert send_report("a", 170.0) == set()

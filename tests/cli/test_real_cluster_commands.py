@@ -95,7 +95,7 @@ def test_http_api_from_before_the_first_machine_to_after_the_last_step(tmp_path,
 
     for process in (coordinator, *machines):
         process.terminate()
-        assert process.wait() == 0
+        assert process.wait() == (0 if process is coordinator else 6)
     assert run_json_command("status", run)["chain_hash"] == status.chain_hash
 
 

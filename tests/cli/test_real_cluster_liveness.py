@@ -2,6 +2,7 @@
 
 import shutil
 import subprocess
+import sys
 from contextlib import ExitStack, closing
 
 import httpx
@@ -133,11 +134,18 @@ def test_machine_exits_although_one_of_its_workers_missed_the_end(tmp_path, stac
     assert [machine.wait(90) for machine in machines] == [0, 0]
 
 
-@pytest.mark.xfail(strict=True, reason="a worker cannot tell an ended job from one not yet started")
-def test_worker_that_starts_after_the_end_exits(tmp_path, stack):
+def test_worker_that_starts_after_the_end_exits_at_its_deadline(
+    tmp_path, stack, monkeypatch, capfd
+):
     job = write_job_file(tmp_path / "job.toml")
     coordinator, url = start_coordinator(stack, job, tmp_path / "coordinator", "--exit-when-done")
     for name in "ab":
         start_machine(stack, url, tmp_path / name, "--threads", 1, "--exit-when-done")
     coordinator.wait()
-    assert start_machine(stack, url, tmp_path / "c", "--exit-when-done").wait(15) == 0
+    program = (
+        "from exactring.cli.main import main; from exactring.cluster.machine import lifecycle;"
+        "lifecycle.COORDINATOR_TIMEOUT_S, lifecycle.COORDINATOR_TIMEOUT_FACTOR = 2, 0; main()"
+    )
+    monkeypatch.setattr("tests.support.commands.COMMAND", [sys.executable, "-c", program])
+    assert start_machine(stack, url, tmp_path / "c", "--exit-when-done").wait(60) == 1
+    assert "no coordinator has answered for" in capfd.readouterr().err

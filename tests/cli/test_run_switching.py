@@ -229,8 +229,7 @@ from exactring.cli.main import main
 from exactring.cluster.worker.process import _WorkerProcess as Process
 
 async def wait_and_linger(self, wait=Process._wait_for_exit):
-    await wait(self)
-    await asyncio.sleep(3)
+    return await asyncio.sleep(3, await wait(self))
 
 def open_session(self, send, real_open=Process._open_session):
     if self._departure.is_handed_over:

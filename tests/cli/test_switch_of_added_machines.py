@@ -31,7 +31,7 @@ def test_machines_that_joined_after_until_step_switch_to_the_next_job(tmp_path, 
         replacements = weeks.start_machines(names="cd")
         stores = [HistoryStore(tmp_path / name) for name in "cd"]
         wait_until(lambda: all(store.read_published_record() for store in stores), TIMEOUT_S)
-        terminate_machines(machines)
+        terminate_machines(machines, 0)
     assert all(describe_runs(tmp_path / name).current.has_ended for name in "cd")
     with weeks.start_week(write_job_file(tmp_path / "2.toml", seed=2), "second"):
         wait_for_status(weeks.url, lambda status: status.state == "finished")

@@ -19,16 +19,15 @@ OPTIONS = "--workers", 1, "--threads", 1
 # SIGTERM arrives during the start, and the request for a switch is written slowly.
 EARLY_SIGTERM_PROGRAM = """
 import signal, time
-from exactring.cluster.launch import supervisor
-load_worker = supervisor.load_worker
+from exactring.cluster.launch import machine_programs
+load_kernels = machine_programs.load_kernels
 def load_after_sigterm():
     signal.raise_signal(signal.SIGTERM)
-    run_worker = load_worker()
+    load_kernels()
     from exactring.cluster.worker.leader import machine_requests as module
     request_switch = module.request_switch
     module.request_switch = lambda *arguments: time.sleep(2) or request_switch(*arguments)
-    return run_worker
-supervisor.load_worker = load_after_sigterm
+machine_programs.load_kernels = load_after_sigterm
 from exactring.cli.main import main
 main()
 """
@@ -40,12 +39,12 @@ def pause_worker(machine):
     worker.suspend()
 
 
-def test_shutdown_with_a_killed_worker_and_a_coordinator_exits_with_0(tmp_path, weeks):  # noqa: F811
+def test_shutdown_with_a_killed_worker_and_a_coordinator_exits_with_6(tmp_path, weeks):  # noqa: F811
     machines = weeks.start_machines(*OPTIONS)
     with weeks.start_week(write_job_file(tmp_path / "1.toml", ENDLESS_STEP_COUNT), "first"):
         commands.wait_for_progress(weeks.url)
         pause_worker(machines[0])
-        terminate_machines(machines)
+        terminate_machines(machines, 6)
 
 
 def test_machine_whose_paused_worker_missed_the_replacements_hands_over(tmp_path, weeks):  # noqa: F811
@@ -53,11 +52,11 @@ def test_machine_whose_paused_worker_missed_the_replacements_hands_over(tmp_path
     weeks.run_week(write_job_file(tmp_path / "1.toml"), "first")
     with weeks.start_week(write_job_file(tmp_path / "2.toml", seed=2), "second"):
         wait_for_status(weeks.url, lambda status: status.state == "finished")
-        terminate_machines(machines[1:])
+        terminate_machines(machines[1:], 6)
         pause_worker(machines[0])
         weeks.start_machines(*OPTIONS, names="cd")
         wait_until(lambda: all(read_peers(tmp_path / name).machines for name in "cd"), TIMEOUT_S)
-        terminate_machines(machines[:1])
+        terminate_machines(machines[:1], 0)
     for name in "cd":
         assert list((tmp_path / name).glob("runs/*/checkpoints/step-*12/*.chunks"))
 
@@ -65,7 +64,7 @@ def test_machine_whose_paused_worker_missed_the_replacements_hands_over(tmp_path
 def test_machine_that_switches_after_sigterm_hands_over(tmp_path, weeks, monkeypatch):  # noqa: F811
     machines = weeks.start_machines(*OPTIONS)
     weeks.run_week(write_job_file(tmp_path / "1.toml"), "first")
-    terminate_machines(machines)
+    terminate_machines(machines, 6)
     weeks.start_machines(*OPTIONS, names="cd")
     with weeks.start_week(write_job_file(tmp_path / "2.toml", seed=2), "second"):
         wait_for_status(weeks.url, lambda status: status.state == "finished")

@@ -209,7 +209,8 @@ def test_sigterm_after_the_end_repairs_the_backup(tmp_path, role):
         coordinator, _, workers = finish_job(stack, tmp_path)
         flip_bit(max(backup.glob("**/step-*40/*"), key=lambda path: path.stat().st_size), -1)
         assert open_run(backup).read_status().backup_step != 40
-        assert terminate_processes(workers if role == "worker" else [coordinator]) == {0}
+        processes, exit_code = (workers, 6) if role == "worker" else ([coordinator], 0)
+        assert terminate_processes(processes) == {exit_code}
     assert open_run(backup).read_status().backup_step == 40
 
 

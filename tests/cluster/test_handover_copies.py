@@ -3,25 +3,18 @@
 import errno
 import itertools
 import shutil
-import time
-from contextlib import ExitStack
 from random import Random
+from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
 
-from exactring.cluster.machine.handover.final_attempts import (
-    HANDOVER_TIMEOUT_S,
-    attempt_handover,
-    finish_handover,
-)
+from exactring.cluster.machine.events import CopiesAdvanced
+from exactring.cluster.machine.handover.attempts import summarize_attempt
 from exactring.cluster.machine.handover.sender import CopySender
-from exactring.cluster.machine.peer_registry import write_peers
-from exactring.cluster.protocol import Peers
 from exactring.cluster.replica import Replica
-from exactring.errors import IncompleteCopyError
 from exactring.storage.checkpoints.store import CheckpointStore
-from tests.support.cluster.handover_copies import TIMEOUT_S, DataDirectory, build_chunk
+from tests.support.cluster.handover_copies import TIMEOUT_S, build_chunk
 from tests.support.cluster.handover_copies import create_directories as create_directories
 from tests.support.cluster.history_store import LEDGER, commit_entries
 
@@ -49,7 +42,7 @@ def test_attempt_is_complete_exactly_if_two_remaining_disks_have_each_chunk(
         for other in random.sample(others, random.randint(0, min(3, len(others)))):
             other.write_chunk(*key, is_damaged=random.random() < 0.3)
     for other in others:
-        other.receiver.is_leaving = random.random() < 0.2
+        other.receiver.is_process_leaving = random.random() < 0.2
     fail_writes(monkeypatch, full := [other for other in others if random.random() < 0.3])
     result = CopySender(leaver.path, None).confirm_copies([o.peer for o in others], TIMEOUT_S)
     staying = [other for other in others if not other.receiver.is_leaving]
@@ -84,25 +77,23 @@ def test_peers_list_their_disks_once_for_any_number_of_archives(create_directori
 def test_exit_names_what_no_remaining_machine_could_take(create_directories, monkeypatch):
     leaver, *others = create_directories([None] * 3)
     leaver.write_chunk(7, 0)
+    for directory in (leaver, others[0]):
+        directory.write_chunk(8, 0)
     fail_writes(monkeypatch, others)
-    write_peers(leaver.path, Peers([other.peer for other in others], 0, 5.0))
-    noticed_at_s = time.monotonic() - HANDOVER_TIMEOUT_S
-    with pytest.raises(IncompleteCopyError, match="no remaining machine has confirmed step 7 of"):
-        finish_handover(leaver.path, None, noticed_at_s)
-    for other in others:
-        other.receiver.is_leaving = True
-    finish_handover(leaver.path, None, noticed_at_s)  # a shutdown of the whole cluster
+    result = CopySender(leaver.path, None).confirm_copies([o.peer for o in others], TIMEOUT_S)
+    assert summarize_attempt(result).shortfall == (
+        "no remaining machine has confirmed step 7 of the current run; "
+        "only one remaining machine has confirmed step 8 of the current run"
+    )
 
 
 def test_copies_of_later_saves_do_not_extend_the_timeout(create_directories):
-    leaver, other = create_directories([None] * 2)
-    sender, times_s = CopySender(leaver.path, None), set()
+    (leaver, *others), reports = create_directories([None] * 3), []
+    sender = CopySender(leaver.path, None, SimpleNamespace(send_report=reports.append))
     for step in (1, 2):
         leaver.write_chunk(step, 0)
-        assert not sender.confirm_copies([other.peer], TIMEOUT_S).is_complete
-        assert other.has_chunk(step, 0)
-        times_s.add(sender.advanced_at_s)
-    assert len(times_s) == 1
+        assert sender.confirm_copies([other.peer for other in others], TIMEOUT_S).is_complete
+        assert len(reports) == 2 and CopiesAdvanced(2) in reports
 
 
 def test_ledger_goes_to_two_zones(create_directories):
@@ -130,27 +121,6 @@ def test_chunks_whose_history_was_set_aside_are_not_released(create_directories)
     Replica(leaver.path).rename_corrupt_history()
     result = CopySender(leaver.path, None).confirm_copies([o.peer for o in others], TIMEOUT_S)
     assert result.list_parts() == ["step 7 of the current run"]
-
-
-def test_shutdown_succeeds_if_the_peers_were_leaving_at_the_first_attempt(tmp_path, caplog):
-    with ExitStack() as stack:
-        leaver, *others = (DataDirectory(tmp_path / f"m{i}", None, stack) for i in range(3))
-        leaver.write_chunk(7, 0)
-        write_peers(leaver.path, Peers([other.peer for other in others], 0, 6.0))
-        for other in others:
-            other.receiver.is_leaving = True
-        assert not attempt_handover(leaver.path, None)
-    finish_handover(leaver.path, None, time.monotonic() - HANDOVER_TIMEOUT_S)
-    assert "no other machine runs" in caplog.text
-
-
-@pytest.mark.xfail(strict=True, raises=IncompleteCopyError, reason="they may have new addresses")
-def test_shutdown_succeeds_if_the_peers_exited_before_this_machine_listened(tmp_path):
-    with ExitStack() as stack:
-        leaver, *others = (DataDirectory(tmp_path / f"m{i}", None, stack) for i in range(3))
-    leaver.write_chunk(7, 0)
-    write_peers(leaver.path, Peers([other.peer for other in others], 0, 1.0))
-    finish_handover(leaver.path, None, time.monotonic() - HANDOVER_TIMEOUT_S)
 
 
 @pytest.mark.parametrize("epoch", [1, 2])

@@ -85,7 +85,7 @@ def test_sigterm_to_the_whole_cluster_writes_a_last_backup(job, tmp_path, do_wor
             process.wait(COMMAND_TIMEOUT_S)
         processes[0].terminate()
         status = json.loads(processes[0].communicate(timeout=COMMAND_TIMEOUT_S)[0])
-        assert [process.wait(COMMAND_TIMEOUT_S) for process in processes] == [0, 0, 0]
+        assert [process.wait(COMMAND_TIMEOUT_S) for process in processes] == [0, 6, 6]
     # Without voters, the final status cannot confirm saved_step.
     saved_step = HistoryStore(tmp_path / "coordinator").read_published_record().step
     assert status["saved_step"] in (None, saved_step) and status["backup_step"] == saved_step

@@ -16,7 +16,8 @@ from exactring.cluster.launch.local_cluster import (
     encode_settings,
     plan_machines,
 )
-from exactring.cluster.launch.supervisor import list_worker_settings, lock_data_directory
+from exactring.cluster.launch.machine_programs import lock_data_directory
+from exactring.cluster.machine.supervisor import select_worker_settings
 from exactring.cluster.processes import MAX_BACKOFF_S, compute_backoff_s
 from exactring.cluster.settings import Origin, RunOptions, RunSettings
 from exactring.errors import InputError
@@ -46,8 +47,8 @@ def test_workers_are_spread_evenly_and_every_machine_is_served(settings):
 
 def test_each_worker_has_its_own_port_unless_the_system_chooses(settings):
     machine = replace(plan_machines(settings, "url")[0], machine_worker_count=3)
-    assert [worker.port for worker in list_worker_settings(machine)] == [0, 0, 0]
-    workers = list_worker_settings(replace(machine, port=7000))
+    assert [select_worker_settings(machine, index).port for index in range(3)] == [0, 0, 0]
+    workers = [select_worker_settings(replace(machine, port=7000), index) for index in range(3)]
     assert [(w.worker_index, w.port) for w in workers] == [(0, 7000), (1, 7001), (2, 7002)]
 
 
@@ -73,8 +74,9 @@ def test_settings_reach_the_launcher_unchanged(settings):
 
 def test_sigterm_while_a_machine_loads_its_worker_is_a_clean_exit(tmp_path):
     program = (
-        "import signal; from exactring.cluster.launch import supervisor;"
-        "supervisor.load_worker = lambda: signal.raise_signal(signal.SIGTERM) or 1 / 0;"
+        "import signal; from exactring.cluster.launch import machine_programs as module;"
+        "module.load_kernels = lambda: signal.raise_signal(signal.SIGTERM);"
+        "del module.run_worker;"
         "from exactring.cli.main import main; main()"
     )
     arguments = ["worker", "--coordinator", "http://127.0.0.1:1", "--data-dir", tmp_path]

@@ -7,7 +7,7 @@ from contextlib import ExitStack
 import psutil
 import pytest
 
-from exactring.cluster.launch.supervisor import run_supervisor
+from exactring.cluster.launch.machine_programs import run_supervisor
 from exactring.cluster.network import certificates
 from exactring.cluster.network.credentials import load_client_context
 from exactring.cluster.settings import WorkerSettings
@@ -50,7 +50,7 @@ def test_a_disk_fault_at_a_workers_start_is_no_usage_error(
     monkeypatch.setattr(locks, "open_output", open_output)
     settings = WorkerSettings(coordinator_urls=(), data_directory=tmp_path, machine="a")
     with pytest.raises(ExactringError, match=os.strerror(number)) as result:
-        run_supervisor(settings)
+        run_supervisor(settings, {})
     assert result.value.exit_code == exit_code
 
 

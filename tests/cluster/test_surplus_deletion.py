@@ -25,7 +25,7 @@ def delete_copies(directory, holders, indices=(0,), epoch=1):
 
 
 def hand_over_copies(leaver, others):
-    leaver.receiver.is_leaving = True
+    leaver.receiver.is_process_leaving = True
     result = CopySender(leaver.path, None).confirm_copies([o.peer for o in others], TIMEOUT_S)
     assert result.is_complete
 

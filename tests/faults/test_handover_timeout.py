@@ -20,33 +20,31 @@ def test_leaving_machines_exit_within_the_notice_if_a_crashed_one_never_returns(
     started_at_s = time.monotonic()
     for process in processes:
         process.leader.terminate()
-    assert [process.wait_for_exit() for process in processes] == [5] * 3
+    assert [process.wait_for_exit() for process in processes] == [6] * 3
     assert TIMEOUT_S <= time.monotonic() - started_at_s < NOTICE_S
     cluster.start_hosts(crashed_machine, *leaving_machines)
     cluster.finish()
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(strict=True, reason="a restarted worker counts from its own start")
 def test_restart_of_killed_workers_does_not_extend_the_timeout(start_cluster):
     cluster = start_cluster(machine_count=3, options=("--failure-timeout", 5))
     leaving_machine, _, paused_machine = cluster.machines
     process = cluster.processes.pop(leaving_machine)
     [worker] = psutil.Process(process.leader.pid).children()
     cluster.signal_hosts(signal.SIGSTOP, [paused_machine])
+    started_at_s = time.monotonic()
     process.leader.terminate()
     time.sleep(15)
     worker.kill()
-    killed_at_s = time.monotonic()
-    assert process.wait_for_exit() == 5
-    assert time.monotonic() - killed_at_s < NOTICE_S  # a new timeout would end after 41 s
+    assert process.wait_for_exit() == 6
+    assert TIMEOUT_S <= time.monotonic() - started_at_s < NOTICE_S
     cluster.signal_hosts(signal.SIGCONT, [paused_machine])
     cluster.start_hosts(leaving_machine)
     cluster.finish()
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(strict=True, reason="each last request to the paused machine waits for T")
 def test_leaving_machine_exits_within_the_notice_if_another_is_paused(start_cluster):
     cluster = start_cluster(machine_count=3, options=("--failure-timeout", 5))
     leaving_machine, _, paused_machine = cluster.machines
@@ -54,6 +52,6 @@ def test_leaving_machine_exits_within_the_notice_if_another_is_paused(start_clus
     cluster.signal_hosts(signal.SIGSTOP, [paused_machine])
     started_at_s = time.monotonic()
     process.leader.terminate()
-    process.wait_for_exit()
+    assert process.wait_for_exit() == 6
     cluster.signal_hosts(signal.SIGCONT, [paused_machine])
     assert time.monotonic() - started_at_s < NOTICE_S

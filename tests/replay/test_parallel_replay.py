@@ -189,7 +189,7 @@ def test_a_cluster_reassigns_intervals_and_signs_its_result(
         wait_until((failpoint_directory / "step.before_commit@killed.fired").exists)
         wait_for_status(url, lambda status: status.samples_per_second > 0, credentials)
         wait_until(lambda: len(list_events(replay, "interval_assigned")) == 3)
-        children = psutil.Process(killed.pid).children()
+        children = psutil.Process(killed.pid).children(recursive=True)
         [runner] = wait_until(lambda: [c for c in children if c.status() == psutil.STATUS_STOPPED])
         runner.kill()
         wait_until(lambda: list_events(replay, "interval_matched"))

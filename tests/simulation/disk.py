@@ -20,6 +20,7 @@ def hash_chunk(step, chunk):
 
 class Disk:
     def __init__(self, disk_id):
+        self.peers = []  # of the last leader
         self.disk_id, self.free_byte_count = disk_id, None
         self.file_system_id = None
         self.chunk_sizes = None  # in bytes, if the disk has a capacity

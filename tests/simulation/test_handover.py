@@ -12,7 +12,12 @@ from tests.support.simulation.correlated_faults import (
     destroy_machines,
     run_until_step,
 )
-from tests.support.simulation.handover import NOTICE_S, assert_two_copies, terminate_machines
+from tests.support.simulation.handover import (
+    NOTICE_S,
+    assert_two_copies,
+    list_exit_codes,
+    terminate_machines,
+)
 from tests.support.simulation.large_clusters import (
     get_leader,
     list_voters,
@@ -35,6 +40,7 @@ def test_every_machine_is_replaced_a_third_at_a_time(machine_count, zones, min_w
     names = list(world.workers)
     for third in (names[index::3] for index in range(3)):
         assert terminate_machines(world, third) < NOTICE_S - 1
+        assert list_exit_codes(world, third) == [0] * len(third)
         assert not set(third) & set(list_voters(world))
         for name in third:
             world.add_machine(world.zones[name])
@@ -99,24 +105,44 @@ def test_leaving_machines_wait_for_a_crashed_one_that_may_be_the_second_to_stay(
 
 @pytest.mark.parametrize(
     ("restart_delay_s", "min_duration_s", "max_duration_s"),
-    [(10, 10, 14), (22, 22, 25), (1000, 27, 29)],
+    [(10, 10, 14), (22, 22, 25), (1000, 24.9, 25.1)],
 )
-def test_leader_waits_30_s_for_a_crashed_machine_and_then_dismisses_the_leaving_ones(
+def test_leaving_machines_wait_for_a_crashed_one_until_their_deadline(
     restart_delay_s, min_duration_s, max_duration_s
 ):
-    """Simulated workers lack the timeout of real ones, which test_handover_timeout.py checks."""
     world, leaving_names = crash_second_staying_machine(restart_delay_s)
     assert min_duration_s < terminate_machines(world, leaving_names, 60) < max_duration_s
     lines = "".join(line for line in world.trace if " handover_finished " in line)
     handed_over_names = [name for name in leaving_names if repr(name) in lines]
     assert handed_over_names == ([] if restart_delay_s == 1000 else leaving_names)
+    assert list_exit_codes(world, leaving_names) == [0 if handed_over_names else 6] * 3
 
 
-def test_shutdown_of_all_machines_hands_nothing_over():
-    world = create_world(8)
-    run_until_step(world, 10)
-    assert terminate_machines(world, list(world.workers)) < 1
+@pytest.mark.parametrize(("step_count", "min_duration_s"), [(2000, 25), (20, 0)])
+def test_shutdown_exits_with_6_and_waits_only_while_the_job_runs(step_count, min_duration_s):
+    world = create_world(8, step_count)
+    run_until_step(world, 20)
+    run_for(world, 1)
+    names = list(world.workers)
+    assert min_duration_s <= terminate_machines(world, names, 60) < min_duration_s + 1
+    assert list_exit_codes(world, names) == [6] * 8
     assert count_events(world, "handover_started") == 0
+
+
+@pytest.mark.parametrize("has_crash", [False, True])
+@pytest.mark.parametrize("delay_s", [1, 20])
+def test_replacements_that_start_after_sigterm_take_over(delay_s, has_crash):
+    world = create_world(8, 2000, archive_interval=20)
+    run_until_step(world, 25)
+    names = list(world.workers)
+    for name in names:
+        world.clock.call_later(delay_s, world.add_machine)
+        if has_crash:
+            world.clock.call_later(delay_s / 2, lambda name=name: world.workers[name][0].exit(1))
+    assert terminate_machines(world, names, 60) < delay_s + NOTICE_S - 1
+    assert list_exit_codes(world, names) == [0] * 8
+    assert_two_copies(world)
+    run_until_step(world, world.published.record.step + 10)
 
 
 def test_leader_that_gets_sigterm_with_the_machines_finishes_their_handover():

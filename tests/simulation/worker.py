@@ -9,10 +9,12 @@ from msgspec.structs import replace
 
 from exactring.cluster import protocol
 from exactring.cluster.control.health.heartbeats import HEARTBEAT_INTERVAL
+from exactring.cluster.machine.events import LeaderHeard, LeaderMissed, ProcessExit, ProcessId, Role
 from exactring.cluster.worker.leader.reporter import Reporter
 from exactring.job.hashes import hash_job
 from exactring.storage.commit_record import Failure, MachineId
-from tests.simulation.clock import Pipe, Process
+from tests.simulation.clock import Pipe
+from tests.simulation.handover import SupervisedProcess
 
 # Shared between the workers, which would otherwise take quadratic time and memory.
 decompress_plan = functools.lru_cache(maxsize=4)(zlib.decompress)
@@ -37,11 +39,11 @@ class Connection:
         self.send_to_worker(None)
 
 
-class Worker(Process):
-    def __init__(self, world, machine, index, worker_count):
-        super().__init__(world.clock, machine)
-        self._world, self._index, self._worker_count = world, index, worker_count
-        self.disk, self.port = world.disks[machine], world.create_port(self)
+class Worker(SupervisedProcess):
+    def __init__(self, world, machine, index, worker_count, supervisor=None):
+        super().__init__(world, machine, ProcessId(Role.WORKER, index), supervisor)
+        self._index, self._worker_count, self.port = index, worker_count, world.create_port(self)
+        self._contact = None
         self._connection, self._heard_at_s, self._disk_free_at_s = None, 0.0, 0.0
         self._interval_s = HEARTBEAT_INTERVAL * world.timeout_s
         self.connects_after_s = 0.0  # until then, an attempt to connect is timing out
@@ -52,16 +54,22 @@ class Worker(Process):
         self.is_loaded = self.is_saving = self.is_halting = self.is_leaving = False
         self.call_later(self.clock.draw_delay_s(), self._beat)
 
-    def kill(self):
+    def exit(self, exit_code, is_fault=False):
         self._disconnect()
-        self.is_alive = False
+        super().exit(exit_code, is_fault)
 
     def terminate(self, notice_s):
-        """SIGTERM, and SIGKILL after notice_s."""
-        self.is_leaving = True
+        self.supervisor.terminate(notice_s)
+
+    def announce_leave(self):
+        self.is_leaving, self._contact = True, None
         if self._connection:
             self._connection.send(protocol.Leaving())
-        self.clock.call_later(notice_s, self.kill)
+
+    def _report_contact(self, contact):
+        if contact != self._contact:
+            self._contact = contact
+            self.send_report(contact)
 
     def _disconnect(self):
         if self._connection:
@@ -83,7 +91,10 @@ class Worker(Process):
 
     def _connect(self):
         leaders = [c for c in self._world.coordinators.values() if c.leader]
-        if leaders:
+        if not leaders:
+            has_follower = any(c.is_alive for c in self._world.coordinators.values())
+            self._report_contact(LeaderMissed(has_follower))
+        else:
             self._connection = Connection(self._world, self, self.clock.random.choice(leaders))
             self._heard_at_s, self._relayed_start = self.clock.now_s, None
             hello = protocol.Hello(
@@ -118,6 +129,9 @@ class Worker(Process):
                 self._connection = None
             case protocol.Welcome(_, interval_s):
                 self._interval_s = interval_s
+                self._report_contact(LeaderHeard(self._world.timeout_s, expects_leader=True))
+            case protocol.Peers(machines):
+                self.disk.peers = machines
             case protocol.LedgerPage(entries):
                 connection.pages += entries
             case protocol.ConfirmEpoch(number):
@@ -168,8 +182,8 @@ class Worker(Process):
             case protocol.ConfirmCopies():
                 self._copy_request = message
                 self._use_disk(self._confirm_copies, connection, message)
-            case protocol.Release():
-                self.kill()
+            case protocol.Release(is_handed_over):
+                self.exit(ProcessExit.HANDED_OVER if is_handed_over else ProcessExit.RELEASED)
             case protocol.Refusal(reason):
                 self._world.record_refusal(self.host, reason)
             case _ if isinstance(message, protocol.MachineRequest):
@@ -322,26 +336,10 @@ class Worker(Process):
     def _confirm_copies(self, connection, request):
         if request is not self._copy_request:
             return
-        world, published = self._world, self._world.published
-        peers = {peer.machine: world.ports[peer.address[1]] for peer in request.peers}
-        peers = {
-            key: p for key, p in peers.items() if world.is_reachable(self, p) and not p.is_leaving
-        }
-        retention, confirmed = published and published.record.retention, set()
-        for step, chunks in self.disk.chunks.items():
-            if retention and step < retention.first_step and step not in retention.steps:
-                continue
-            for chunk in chunks:
-                holders = [key for key, p in peers.items() if chunk in p.disk.chunks.get(step, ())]
-                writable = [key for key in peers if key.name not in world.full_disks]
-                holders = list(dict.fromkeys(holders + writable))[:2]
-                if len(holders) < 2:
-                    self.call_later(world.timeout_s / 8, self._confirm_copies, connection, request)
-                    return
-                confirmed.update(holders)
-                for key in holders:
-                    peers[key].disk.add_chunks(step, [chunk])
-        connection.send(protocol.CopiesConfirmed(request.number, sorted(confirmed)))
+        if (machines := self.copy_disk(request.peers)) is None:
+            self.call_later(self._world.timeout_s / 8, self._confirm_copies, connection, request)
+        else:
+            connection.send(protocol.CopiesConfirmed(request.number, machines))
 
     def report_failure(self, cause, peer_rank=None, *silent_ranks):
         failure = protocol.GenerationFailed(

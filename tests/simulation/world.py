@@ -14,7 +14,7 @@ from tests.simulation.clock import Clock
 from tests.simulation.coordinator import Coordinator, Store
 from tests.simulation.disk import Disk, hash_chunk
 from tests.simulation.ring import Ring
-from tests.simulation.worker import Worker
+from tests.simulation.supervisor import Supervisor
 from tests.support.jobs import build_job
 from tests.support.ledgers import build_ledger
 
@@ -86,6 +86,7 @@ class World:
         self.write_delays_s = {}  # of chunk writes, by machine name
         self.corrupted_steps = []  # each entry fails that step's checksum once, on all workers
         self.disks, self.workers, self.ports, self.coordinators = {}, {}, {}, {}
+        self.supervisors = {}  # by machine name
         self.refusals, self.final_status = {}, None
         self.zones, self.free_byte_counts = {}, {}  # by machine name
         self._ids, self._rings = itertools.count(), set()
@@ -146,10 +147,16 @@ class World:
         return name
 
     def start_workers(self, name):
-        workers = self.workers.get(name, [])
-        for index, worker in enumerate(workers):
-            if worker is None or not worker.is_alive:
-                workers[index] = Worker(self, name, index, len(workers))
+        if name in self.supervisors and self.supervisors[name].is_alive:
+            self.supervisors[name].start_postponed_processes()
+        elif name in self.workers:
+            self.supervisors[name] = Supervisor(self, name)
+
+    def find_worker(self, port):
+        """Return the worker at port, or its successor on the same disk, which keeps the port."""
+        worker = self.ports[port]
+        is_replaced = self.disks.get(worker.host) is not worker.disk
+        return worker if is_replaced else self.workers[worker.host][worker.id.index]
 
     def join_ring(self, worker):
         key = worker.start.generation, worker.start.plan

@@ -253,9 +253,10 @@ def run_worker(
     exit_when_done: run_options.ExitWhenDoneOption = False,
 ) -> None:
     """Start and supervise one machine's workers."""
-    from exactring.cluster.launch.supervisor import run_supervisor
+    from exactring.cluster.launch.machine_programs import run_supervisor
     from exactring.cluster.logs import configure_logging
     from exactring.datasets.bundle_files import check_outside_bundles
+    from exactring.replay.intervals.machine_programs import INTERVAL_PROGRAMS
 
     check_outside_bundles(data_directory.resolve().parent, f"--data-dir {data_directory}")
     configure_logging("supervisor")
@@ -277,7 +278,8 @@ def run_worker(
             dataset=dataset,
             credentials=credentials,
             exit_when_done=exit_when_done,
-        )
+        ),
+        INTERVAL_PROGRAMS,
     )
 
 

@@ -57,7 +57,8 @@ def describe_program(
     """Data-parallel CPU training whose weights are bit-identical on any number of workers.
 
     Exit codes: 0 success; 1 unexpected failure; 2 bad usage, job or data; 3 overflow; 4 hash
-    mismatch or failed verification; 5 saved data lacks a copy, such as its last backup.
+    mismatch or failed verification; 5 saved data lacks a copy, such as its last backup; 6 a
+    worker has stopped, but its disk is still needed.
     """
 
 

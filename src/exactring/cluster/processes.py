@@ -15,10 +15,6 @@ from typing import IO
 
 STOP_SIGNALS = frozenset({signal.SIGTERM, signal.SIGINT})
 FAILURE_EXIT_CODE = 1
-INTERVAL_REPLAY_EXIT_CODE = 5  # of a worker whose coordinator assigns intervals instead
-UNRELEASED_EXIT_CODE = 6  # of a worker after SIGTERM, if no leader has finished its handover
-HANDED_OVER_EXIT_CODE = 7  # and if one has
-LEADER_LOST_EXIT_CODE = 8  # and if the leader that it trained for has vanished without notice
 BLOCKED_LOOP_TIMEOUT_FACTOR = 6  # failure timeouts, after which a worker or coordinator restarts
 STABLE_UPTIME_S = 1.0  # a child that lived this long is not in a crash loop
 MIN_BACKOFF_S = 0.1
@@ -36,8 +32,8 @@ class Child:
     name: str
     run: Callable[[], int]  # runs in the child and returns its exit code
     prepare: Callable[[], None] = lambda: None  # runs in the parent before each fork
-    # Given its pid and whether it has been sent SIGTERM, whether others wait for it without end.
-    is_blocking: Callable[[int, bool], bool] = lambda *_: False
+    # Given its pid, whether others wait for it indefinitely.
+    is_blocking: Callable[[int], bool] = lambda _: False
     defers_sigterm: bool = False  # run unblocks the signal once it can handle it
     pid: int | None = None
     start_time_s: float | None = 0.0  # of the running or next process; None: not scheduled
@@ -52,7 +48,6 @@ class ProcessGroup:
         self.children = list(children)
         self.stop_signals: list[int] = []
         self._running: dict[int, Child] = {}
-        self._is_terminating = False
         self._checked_at_s = 0.0
         # Blocked signals are received by sigtimedwait, so none is lost around a fork.
         signal.signal(signal.SIGCHLD, signal.SIG_DFL)
@@ -104,33 +99,32 @@ class ProcessGroup:
         _logger.warning("%s exited with code %d; restart in %.1f s", child.name, exit_code, delay_s)
         child.start_time_s = time.monotonic() + delay_s
 
-    def terminate_children(self, timeout_s: float) -> None:
-        """Send SIGTERM, then SIGKILL after timeout_s or on another Ctrl-C."""
-        for child in self.children:
-            if child.pid is None:
-                child.start_time_s = None
-        self._is_terminating = True
-        self._signal_children(signal.SIGTERM)
-        deadline_s, signal_count = time.monotonic() + timeout_s, len(self.stop_signals)
+    def kill_child(self, child: Child) -> bool:
+        """Return whether it was running, so that wait_for_exits returns it. Cancel its start."""
+        if child.pid is None:
+            child.start_time_s = None
+        else:
+            os.kill(child.pid, signal.SIGKILL)
+        return child.pid is not None
+
+    def kill_children(self) -> None:
+        for child in (*self.children, *self._running.values()):
+            self.kill_child(child)
         while self._running:
-            if time.monotonic() >= deadline_s or signal.SIGINT in self.stop_signals[signal_count:]:
-                self._signal_children(signal.SIGKILL)
-                self.wait_for_exits()
-            else:
-                self.wait_for_exits(min(POLL_INTERVAL_S, deadline_s - time.monotonic()))
+            self.wait_for_exits()
+
+    def signal_children(self, signal_number: int) -> None:
+        for pid in self._running:
+            os.kill(pid, signal_number)
 
     def _kill_blocking_children(self) -> None:
         if time.monotonic() < self._checked_at_s + MIN_BLOCKING_CHECK_INTERVAL_S:
             return
         for pid, child in self._running.items():
-            if child.is_blocking(pid, self._is_terminating):
+            if child.is_blocking(pid):
                 _logger.warning("killing %s, which is paused and blocks its machine", child.name)
                 os.kill(pid, signal.SIGKILL)
         self._checked_at_s = time.monotonic()
-
-    def _signal_children(self, signal_number: int) -> None:
-        for pid in self._running:
-            os.kill(pid, signal_number)
 
     def _list_scheduled(self) -> list[tuple[Child, float]]:
         return [

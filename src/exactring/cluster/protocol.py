@@ -306,6 +306,10 @@ class CoordinatorStopped(Message, frozen=True):
     """The leader has stopped the job after a signal. The workers wait for another coordinator."""
 
 
+class CoordinatorExiting(Message, frozen=True):
+    """The last message of a planned exit. A leaving machine then does not wait for a restart."""
+
+
 class Restart(Message, frozen=True):
     """Exit, so that a new process without the memory of this one takes over."""
 
@@ -365,13 +369,7 @@ class Peers(Message, frozen=True):
     """Other machines, to which this one hands over if it leaves while there is no leader."""
 
     machines: list[Peer]
-    lost_count: Natural  # of the machines that were lost without a notice, and may return
     failure_timeout_s: float
-    is_last: bool = False  # the coordinator has received SIGTERM
-    lost_names: tuple[str, ...] = ()  # those of machines that lost_count includes
-    coordinator_urls: tuple[str, ...] = ()  # the worker's own, which it adds on receipt
-    former_machines: tuple[MachineId, ...] = ()  # its peers under earlier coordinator_urls
-    is_incomplete: bool = False  # the stored list was damaged, and no leader has sent another
 
 
 class ConfirmCopies(Message, frozen=True):
@@ -382,7 +380,7 @@ class ConfirmCopies(Message, frozen=True):
 
 
 class Release(Message, frozen=True):
-    """The answer to Leaving. Without a handover, the worker still waits for a save."""
+    """The answer to Leaving. Without a handover, the machine checks its copies and vote itself."""
 
     is_handed_over: bool
 
@@ -623,6 +621,7 @@ CoordinatorMessage = (
     | Halt
     | Restart
     | CoordinatorStopped
+    | CoordinatorExiting
     | Published
     | CopyChunks
     | DeleteSurplus

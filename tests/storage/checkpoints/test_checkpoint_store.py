@@ -5,7 +5,7 @@ from pathlib import Path
 
 import pytest
 
-from exactring.cluster.launch import supervisor
+from exactring.cluster.launch import machine_programs as supervisor
 from exactring.cluster.settings import WorkerSettings
 from exactring.storage.checkpoints.chunk_file import ChunkState
 from exactring.storage.checkpoints.manifest import hash_chunk_state

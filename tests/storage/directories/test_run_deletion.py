@@ -5,7 +5,7 @@ import os
 
 import pytest
 
-from exactring.cluster.launch.supervisor import lock_data_directory
+from exactring.cluster.launch.machine_programs import lock_data_directory
 from exactring.cluster.replica import Replica
 from exactring.storage.directories import run_deletion, run_switch
 from exactring.storage.directories.run_switch import finish_switch, request_switch

@@ -3,7 +3,8 @@
 from tests.support.cli.run_switching import TIMEOUT_S
 
 
-def terminate_machines(machines):
+def terminate_machines(machines, exit_code):
     for machine in machines:
         machine.terminate()
-    assert [machine.wait(TIMEOUT_S) for machine in machines] == [0] * len(machines)
+    exit_codes = [machine.wait(TIMEOUT_S) for machine in machines]
+    assert exit_codes == [exit_code] * len(machines), exit_codes

@@ -53,13 +53,14 @@ class ProcessCluster:
         assert status.state == "stopped", status.reason
         return coordinator
 
-    def terminate_machines(self, names):
+    def terminate_machines(self, names, exit_code=0):
         for name in names:
             self.machines[name].terminate()
-        assert {self.machines.pop(name).wait(COMMAND_TIMEOUT_S) for name in names} == {0}
+        assert {self.machines.pop(name).wait(COMMAND_TIMEOUT_S) for name in names} == {exit_code}
 
-    def remove_machines(self, names):
-        self.terminate_machines(names)
+    def remove_machines(self, names, exit_code=0):
+        """With exit_code 6 they keep their votes, but their data must have copies too."""
+        self.terminate_machines(names, exit_code)
         paths = [self.directory / name for name in names]
         counts = count_fewest_copies(paths, [self.directory / name for name in self.machines])
         assert min(counts.values()) >= 2, counts

@@ -51,7 +51,8 @@ class Weeks:
 
     def start_week(self, job, name, *options):
         arguments = "--run-dir", self._directory / name, "--listen", f"127.0.0.1:{self._port}"
-        return start_command("coordinator", job, *arguments, "--min-workers", 2, *options)
+        default = () if "--min-workers" in options else ("--min-workers", 2)
+        return start_command("coordinator", job, *arguments, *default, *options)
 
     def run_week(self, job, name, *options, exit_code=0):
         with self.start_week(job, name, "--exit-when-done", *options) as process:

@@ -28,7 +28,10 @@ class DataDirectory:
         self.path, history = path, Replica(path)
         self.store, disk_id = history.checkpoints, history.open_for_writing()
         history.store_promise(1, "leader", "0" * 64)
-        self.receiver, self.peer_registry = CopyReceiver(path, disk_id), PeerRegistry(path, None)
+        self.receiver, self.peer_registry = (
+            CopyReceiver(path, disk_id),
+            PeerRegistry(path, (), None),
+        )
         endpoint = stack.enter_context(closing(Endpoint("127.0.0.1", 0, None, self._serve_request)))
         self.peer = Peer(MachineId(path.name, disk_id), ("127.0.0.1", endpoint.port), zone)
 

@@ -20,6 +20,7 @@ from exactring.cluster.coordinator.publication_watchdog import PublicationWatchd
 from exactring.cluster.coordinator.storage import CoordinatorStorage, EventLog
 from exactring.cluster.coordinator.worker_connection import WorkerConnection
 from exactring.cluster.protocol import (
+    CoordinatorExiting,
     CoordinatorMessage,
     Done,
     LedgerPage,
@@ -162,6 +163,11 @@ class LeaderDriver:
             connection.close()
         while self._reads:
             self._reads.popitem()[1](None)
+
+    def announce_exit(self) -> None:
+        frame = encode_message(CoordinatorExiting())
+        for connection in self._connections.values():
+            connection.send(frame)
 
     def _abort_term(self, reason: str) -> None:
         self.has_crashed = True

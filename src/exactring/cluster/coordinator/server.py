@@ -161,6 +161,8 @@ async def _serve_requests(
         published = candidate.driver.leader.published if candidate.driver else None
         if not settings.run.expected_machines:  # `train` terminates its own workers
             await _deliver_done(candidate, status, stop_signals)
+        if candidate.driver:
+            candidate.driver.announce_exit()
         is_job_outcome = not stop_signals and status.exit_code != InputError.exit_code
         if settings.store_url is not None and candidate.driver and is_job_outcome:
             await storage.write_outcome(candidate.driver.term_id, status, is_delivered=True)

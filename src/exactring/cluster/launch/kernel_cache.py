@@ -30,12 +30,15 @@ PROCESS_MEMORY_BYTES = 700 << 20  # of one compiler at its peak, with headroom
 GC_THRESHOLD = 200_000  # at Python's default, collections take 8% of the compilation
 
 
+def is_kernel_cache_filled(module_name: str) -> bool:
+    return os.path.exists(_map_marker_paths([module_name])[module_name])
+
+
 def fill_kernel_cache(module_names: Sequence[str], *, trusts_markers: bool = True) -> bool:
     """Compile the missing kernels that module_names import, and return whether that succeeded."""
     from exactring.kernels.jit import find_cache_root
 
-    source_hash = _hash_sources()
-    markers = {name: find_cache_root() / f"filled-{source_hash}-{name}" for name in module_names}
+    markers = _map_marker_paths(module_names)
     missing_names = [
         name for name, path in markers.items() if not (trusts_markers and os.path.exists(path))
     ]
@@ -58,6 +61,13 @@ def choose_process_count() -> int:
     """Return how many compilers fit in the cores and the memory of this process's cgroup."""
     memory_bound = read_available_memory_bytes() // PROCESS_MEMORY_BYTES
     return max(1, min(MAX_PROCESS_COUNT, count_available_cores(), memory_bound))
+
+
+def _map_marker_paths(module_names: Sequence[str]) -> dict[str, Path]:
+    from exactring.kernels.jit import find_cache_root
+
+    source_hash = _hash_sources()
+    return {name: find_cache_root() / f"filled-{source_hash}-{name}" for name in module_names}
 
 
 def _hash_sources() -> str:

@@ -19,22 +19,18 @@ import msgspec
 
 from exactring.cluster.coordinator.internal_errors import DamagedProcessError
 from exactring.cluster.coordinator.server import run_coordinator
+from exactring.cluster.launch.kernel_cache import WORKER_MODULE, fill_kernel_cache
 from exactring.cluster.launch.local_cluster import (
     LocalClusterSettings,
     choose_failure_timeout_s,
     decode_settings,
     plan_machines,
 )
-from exactring.cluster.launch.supervisor import (
-    WorkerMain,
-    format_worker_name,
-    list_worker_settings,
-    load_worker,
-    lock_data_directory,
-    run_named_worker,
-)
+from exactring.cluster.launch.machine_programs import load_kernels, lock_data_directory, run_worker
 from exactring.cluster.logs import configure_logging
 from exactring.cluster.machine.paused_workers import PauseMonitor
+from exactring.cluster.machine.supervisor import Program, select_worker_settings
+from exactring.cluster.machine.supervisor_link import SupervisorLink
 from exactring.cluster.network.addresses import format_url, open_listener, split_url
 from exactring.cluster.processes import Child, ProcessGroup, exit_with_parent
 from exactring.cluster.settings import CoordinatorSettings, WorkerSettings
@@ -65,7 +61,7 @@ class Launcher:
         settings: LocalClusterSettings,
         previous_url: str,
         coordinator_main: Callable[..., Status],
-        worker_main: WorkerMain | None,
+        worker_main: Program,
     ) -> None:
         self._settings, self._coordinator_main = settings, coordinator_main
         self._timeout_s = choose_failure_timeout_s(settings, count_available_cores())
@@ -84,24 +80,26 @@ class Launcher:
         for machine in self._machines:
             lock = lock_data_directory(machine.data_directory, PREDECESSOR_TIMEOUT_S)
             self._locks.append(lock)
-            for item in list_worker_settings(machine):
+            for index in range(machine.machine_worker_count):
+                item = select_worker_settings(machine, index)
                 child = Child(
-                    format_worker_name(item),
+                    f"{item.machine}.{index}",
                     partial(self._run_worker, item),
                     lock.refresh,
-                    PauseMonitor(item.data_directory, lambda: self._timeout_s).is_blocking,
+                    PauseMonitor(lambda: self._timeout_s).is_blocking,
                 )
                 self._descriptions[child] = item.machine, item.data_directory
         DirectoryLock(self._coordinator_directory, PREDECESSOR_TIMEOUT_S).close()
-        run_worker = load_worker()
-        self._worker_main = worker_main or run_worker
+        fill_kernel_cache([WORKER_MODULE])
+        load_kernels()
+        self._worker_main = worker_main
 
     def run(self) -> None:
         group = ProcessGroup(self._descriptions)
         try:
             self._supervise_processes(group)
         finally:
-            group.terminate_children(0.0)  # nothing that they could still write would be published
+            group.kill_children()  # nothing that they could still write would be published
             self._write_cluster_info()
 
     def _supervise_processes(self, group: ProcessGroup) -> None:
@@ -169,7 +167,14 @@ class Launcher:
         self._listener.close()
         if self._settings.worker_count > CROWDED_WORKERS_PER_CORE * count_available_cores():
             os.nice(CROWDED_NICENESS)
-        return run_named_worker(self._worker_main, settings, report_error)
+        try:
+            return self._worker_main(settings, SupervisorLink())
+        except InputError as error:
+            report_error(error)
+            return error.exit_code
+        except OSError as error:  # such as a full disk; the worker is restarted
+            _logger.error("the worker failed: %s", error)
+            return ExactringError.exit_code
 
     def _close_locks(self) -> None:
         for lock in self._locks:
@@ -191,10 +196,7 @@ def report_error(error: ExactringError) -> None:
     _report_status(Status(state="failed", reason=str(error), exit_code=error.exit_code))
 
 
-def run_launcher(
-    coordinator_main: Callable[..., Status], worker_main: WorkerMain | None = None
-) -> None:
-    """Without worker_main, the workers train in a ring."""
+def run_launcher(coordinator_main: Callable[..., Status], worker_main: Program) -> None:
     parent_pid, previous_url = sys.argv[1:]
     exit_with_parent(int(parent_pid))
     signal.signal(signal.SIGINT, signal.SIG_DFL)  # no traceback for Ctrl-C during the compilation
@@ -208,4 +210,4 @@ def run_launcher(
 
 
 if __name__ == "__main__":
-    run_launcher(run_coordinator)
+    run_launcher(run_coordinator, run_worker)

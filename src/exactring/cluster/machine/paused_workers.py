@@ -8,20 +8,18 @@ import time
 from collections.abc import Callable
 from pathlib import Path
 
-from exactring.storage.directories.run_switch import is_switch_requested
-
 _PAUSED_STATES = b"T", b"t"  # by a signal, and by a debugger. A wait for a slow disk is "D".
 
 
 class PauseMonitor:
     """Observes the successive processes of one worker."""
 
-    def __init__(self, data_directory: Path, read_failure_timeout_s: Callable[[], float]) -> None:
-        self._directory, self._read_timeout_s = data_directory, read_failure_timeout_s
+    def __init__(self, read_failure_timeout_s: Callable[[], float]) -> None:
+        self._read_timeout_s = read_failure_timeout_s
         self._pause_id: object = None
         self._paused_at_s = 0.0
 
-    def is_blocking(self, pid: int, is_terminating: bool) -> bool:
+    def is_blocking(self, pid: int, is_awaited: bool = False) -> bool:
         """Return whether pid has been paused for a failure timeout, and something waits for it."""
         try:
             pause_id, now_s = _read_pause_id(pid), time.monotonic()
@@ -29,7 +27,7 @@ class PauseMonitor:
                 self._pause_id, self._paused_at_s = pause_id, now_s
             if pause_id is None or now_s < self._paused_at_s + self._read_timeout_s():
                 return False
-            return is_terminating or is_switch_requested(self._directory) or _has_lock_waiters(pid)
+            return is_awaited or _has_lock_waiters(pid)
         except OSError:  # /proc may be restricted
             return False
 

@@ -67,11 +67,10 @@ class HistoryOffer(Struct, frozen=True, tag=True):
 
 
 class PeerNotice(Struct, frozen=True, tag=True):
-    """sender has started or is leaving. The peer answers whether it is leaving."""
+    """sender has started. The peer answers once it has stored the address."""
 
     disk_id: str
     sender: Peer
-    is_leaving: bool
     has_moved: bool  # it has other coordinator URLs than when it got its list of peers
 
 

@@ -9,13 +9,11 @@ import time
 from functools import partial
 
 from exactring.cluster import protocol
-from exactring.cluster.machine.peer_registry import set_job_running
+from exactring.cluster.machine.events import LeaderHeard, ProcessExit
+from exactring.cluster.machine.supervisor_link import SupervisorLink
 from exactring.cluster.network.credentials import load_tls_contexts
 from exactring.cluster.processes import (
     BLOCKED_LOOP_TIMEOUT_FACTOR,
-    HANDED_OVER_EXIT_CODE,
-    LEADER_LOST_EXIT_CODE,
-    UNRELEASED_EXIT_CODE,
 )
 from exactring.cluster.replica import Replica
 from exactring.cluster.settings import WorkerSettings
@@ -27,11 +25,11 @@ from exactring.cluster.worker.leader.departure import Departure
 from exactring.cluster.worker.leader.link_reports import LinkReportFilter
 from exactring.cluster.worker.leader.machine_requests import (
     answer_request,
-    check_directory,
     read_promise,
     record_job_end,
     restart_for_switch,
 )
+from exactring.cluster.worker.leader.peer_updates import PeerUpdater
 from exactring.cluster.worker.resources import Resources, Send
 from exactring.cluster.worker.state.backup_upload import BackupUploader
 from exactring.cluster.worker.state.history_copy import copy_history
@@ -57,15 +55,16 @@ LOOP_ALARM_INTERVAL = BLOCKED_LOOP_TIMEOUT_FACTOR / MAX_LOOP_ALARM_COUNT  # fail
 _logger = logging.getLogger(__name__)
 
 
-def run_worker(settings: WorkerSettings) -> int:
-    """Return 0 when the job is done; raise InputError if refused. Threads may remain."""
+def run_worker(settings: WorkerSettings, supervisor: SupervisorLink) -> int:
+    """Return a ProcessExit, or raise InputError if refused. Threads may remain."""
     failpoints.set_scope(settings.machine, settings.worker_index)
     configure_allocator()
-    return asyncio.new_event_loop().run_until_complete(_WorkerProcess(settings).run())
+    process = _WorkerProcess(settings, supervisor)
+    return asyncio.new_event_loop().run_until_complete(process.run())
 
 
 class _WorkerProcess:
-    def __init__(self, settings: WorkerSettings) -> None:
+    def __init__(self, settings: WorkerSettings, supervisor: SupervisorLink) -> None:
         directory = settings.data_directory
         self._directory_lock = enter_directory(directory, partial(delete_caches, directory))
         store_run_summary(directory)  # before a damaged history is set aside
@@ -75,12 +74,14 @@ class _WorkerProcess:
         address = f"{settings.advertised_host} {path}"
         self._directory_id = compute_directory_id(path.parent, address)
         tls = load_tls_contexts(settings.credentials)
-        self._resources = Resources(settings, history, tls, ThreadPool(settings.thread_count))
+        pool = ThreadPool(settings.thread_count)
+        self._resources = Resources(settings, history, tls, pool, supervisor=supervisor)
         history.blobs.record_progress = self._resources.watchdog.restart_timers
         self._training = TrainingThread(self._resources)
         self._health = HealthMeter(self._resources, self._training)
         self._link_reports = LinkReportFilter(self._training)
         self._departure = Departure(self._resources, self._training)
+        self._peer_updater = PeerUpdater(self._resources, self._training, self._machine)
         self._history_thread = SerialThread("history")
         self._promise_thread = SerialThread("promise")  # reads while the other waits for an fsync
         self._repair_thread = SerialThread("repair")
@@ -91,6 +92,7 @@ class _WorkerProcess:
         self._heartbeat_due = asyncio.Event()
         self._refusal: str | None = None
         self._is_done = False  # it exits because the job has ended
+        self._expects_leader = True  # the last one has not announced its exit
         self._loop_alarm_count = 0
 
     async def run(self) -> int:
@@ -111,23 +113,22 @@ class _WorkerProcess:
             self._maintain_run_summary(),
             self._wait_for_job_end(),
         )
-        tasks = map(asyncio.create_task, (connection, *timers, self._wait_for_exit()))
-        done, _ = await asyncio.wait(list(tasks), return_when=asyncio.FIRST_COMPLETED)
+        departure = asyncio.create_task(self._wait_for_exit())
+        tasks = [departure, *map(asyncio.create_task, (connection, *timers))]
+        done, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
         signal.setitimer(signal.ITIMER_REAL, 0)
-        done.pop().result()
+        done.pop().result()  # the other tasks end only by an exception
+        return departure.result()
+
+    async def _wait_for_exit(self) -> ProcessExit:
+        await self._exit_requested.wait()
         if self._refusal is not None:
             raise InputError(f"{self._resources.settings.data_directory}: {self._refusal}")
-        if self._is_done:
-            return 0
-        if self._departure.has_lost_leader:
-            return LEADER_LOST_EXIT_CODE
-        return HANDED_OVER_EXIT_CODE if self._departure.is_handed_over else UNRELEASED_EXIT_CODE
-
-    async def _wait_for_exit(self) -> None:
-        await self._exit_requested.wait()
-        if self._refusal is None:
-            self._departure.announce(self._send)
-            await self._departure.wait_until_released()
+        reason = ProcessExit.DONE
+        if not self._is_done:
+            reason = await self._departure.leave_cluster(self._send)
+        await self._peer_updater.wait_until_stored()
+        return reason
 
     async def _send_heartbeats(self) -> None:
         resources = self._resources
@@ -149,7 +150,7 @@ class _WorkerProcess:
                     "restarting, because training was blocked for %.0f s", heartbeat.blocked_s
                 )
                 os._exit(RESTART_EXIT_CODE)
-            self._promise_thread.submit(lambda: check_directory(resources))
+            self._promise_thread.submit(lambda: read_promise(resources))  # notices a wiped disk
 
     async def _report_listing_changes(self) -> None:
         """A peer's handover adds chunks, and a copy whose read failed may be readable again."""
@@ -203,6 +204,7 @@ class _WorkerProcess:
         plan_relay.observe_message(None)
         self._training.cancel_preparation()
         self._uploader.end_upload()
+        self._expects_leader = True
         self._training.job_end.has_received_done = has_job_ended = False
         if self._departure.is_announced:
             send(protocol.Leaving())
@@ -238,6 +240,10 @@ class _WorkerProcess:
                 if interval_s < 0.9 * resources.heartbeat_interval_s:
                     self._heartbeat_due.set()
                 resources.failure_timeout_s, resources.heartbeat_interval_s = timeout_s, interval_s
+                resources.report_contact(LeaderHeard(timeout_s, self._expects_leader))
+            case protocol.CoordinatorExiting():
+                self._expects_leader = False
+                resources.report_contact(LeaderHeard(resources.failure_timeout_s, False))
             case protocol.ConfirmEpoch(number):
                 self._promise_thread.submit(
                     lambda: send(protocol.EpochConfirmation(number, *read_promise(resources)))
@@ -247,7 +253,6 @@ class _WorkerProcess:
                 self._training.survey(number, send)
             case protocol.Start():
                 self._training.job_end.has_trained = True
-                set_job_running(not self._training.job_end.has_received_done)  # Done is sent once
                 self._training.start(message, send)
             case protocol.Prepare():
                 self._training.prepare_generation(message, send)
@@ -279,7 +284,7 @@ class _WorkerProcess:
             case protocol.EndUpload():
                 self._uploader.end_upload()
             case protocol.Peers():
-                self._departure.receive_peers(message)
+                self._peer_updater.receive_peers(message)
             case protocol.ConfirmCopies():
                 self._departure.confirm_copies(message, send)
             case protocol.Release():
@@ -291,7 +296,6 @@ class _WorkerProcess:
                 disk_id, self._departure.is_switch_pending = self._machine.disk_id, True
                 self._history_thread.submit(lambda: restart_for_switch(resources, disk_id, message))
             case protocol.CoordinatorStopped():
-                set_job_running(False)
                 self._history_thread.submit(lambda: record_job_end(resources))
             case protocol.Done():
                 send(protocol.DoneReceived())
@@ -307,11 +311,8 @@ class _WorkerProcess:
     def _end_job(self) -> None:
         resources = self._resources
         self._history_thread.submit(lambda: record_job_end(resources))
-        self._departure.is_leader_exit_planned = True
-        set_job_running(False)
         if resources.settings.exit_when_done and not self._exit_requested.is_set():
             self._is_done = True
-            self._departure.receive_release(protocol.Release(is_handed_over=False))
             loop, request_exit = asyncio.get_running_loop(), self._exit_requested.set
             self._history_thread.submit(lambda: loop.call_soon_threadsafe(request_exit))
             loop.call_later(resources.failure_timeout_s, request_exit)  # a disk may hang

@@ -1,11 +1,12 @@
 """What a worker process keeps for its whole life."""
 
-import math
 import socket
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
 from exactring.cluster.control.health.heartbeats import HEARTBEAT_INTERVAL
+from exactring.cluster.machine.events import LeaderHeard, LeaderMissed
+from exactring.cluster.machine.supervisor_link import SupervisorLink
 from exactring.cluster.protocol import WorkerMessage
 from exactring.cluster.replica import Replica
 from exactring.cluster.settings import DEFAULT_FAILURE_TIMEOUT_S, WorkerSettings
@@ -27,9 +28,10 @@ class Resources:
     pool: ThreadPool
     failure_timeout_s: float = DEFAULT_FAILURE_TIMEOUT_S  # the coordinator's, once it has said it
     heartbeat_interval_s: float = HEARTBEAT_INTERVAL * DEFAULT_FAILURE_TIMEOUT_S  # likewise
-    is_connected: bool = False  # to a leader
-    contacted_at_s: float = -math.inf  # the last connection's end, or the last follower's answer
     routed_host: str | None = None  # the local address that last routed to a coordinator
+    supervisor: SupervisorLink = field(default_factory=SupervisorLink)
+    disconnection_count: int = 0  # from leaders
+    _last_contact: LeaderHeard | LeaderMissed | None = None
     watchdog: Watchdog = field(default_factory=Watchdog)
     hash_thread: SerialThread = field(default_factory=lambda: SerialThread("hash"))
     save_thread: SerialThread = field(default_factory=lambda: SerialThread("save"))
@@ -37,3 +39,9 @@ class Resources:
     @property
     def advertised_host(self) -> str:
         return self.settings.advertised_host or self.routed_host or socket.gethostname()
+
+    def report_contact(self, contact: LeaderHeard | LeaderMissed) -> None:
+        """Only a leaving machine needs to know that contact still holds."""
+        if contact != self._last_contact or self.supervisor.is_machine_leaving:
+            self._last_contact = contact
+            self.supervisor.send_report(contact)

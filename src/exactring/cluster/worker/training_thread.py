@@ -56,8 +56,12 @@ class TrainingThread:
         self.plan_relay = PlanRelay(resources)
         self.job_end = JobEndExchange(resources)
         settings = resources.settings
-        self.copy_receiver = CopyReceiver(settings.data_directory, resources.history.read_disk_id())
-        self.peer_registry = PeerRegistry(settings.data_directory, resources.tls)
+        self.copy_receiver = CopyReceiver(
+            settings.data_directory, resources.history.read_disk_id(), resources.supervisor
+        )
+        self.peer_registry = PeerRegistry(
+            settings.data_directory, settings.coordinator_urls, resources.tls
+        )
         self.endpoint = self._open_endpoint()
 
     def _open_endpoint(self) -> Endpoint:

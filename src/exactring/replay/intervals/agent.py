@@ -20,7 +20,6 @@ from exactring.cluster.processes import Child, ProcessGroup
 from exactring.cluster.settings import WorkerSettings
 from exactring.errors import ExactringError, InputError
 from exactring.replay.intervals.client import IntervalClient
-from exactring.replay.intervals.handover_service import HandoverService
 from exactring.replay.intervals.messages import Assignment, MachineReport, Reply, Task, TaskReport
 from exactring.replay.intervals.runner_process import (
     MAX_SILENT_TIME_S,
@@ -56,12 +55,7 @@ class _Runner:
 
 
 class Agent:
-    def __init__(
-        self,
-        settings: WorkerSettings,
-        snapshot_directory: Path,
-        service: HandoverService | None = None,
-    ) -> None:
+    def __init__(self, settings: WorkerSettings, snapshot_directory: Path) -> None:
         """Call it in a process that has one thread. It deletes files in snapshot_directory."""
         self._settings, self._store = settings, CheckpointStore(snapshot_directory)
         disk_id = HistoryStore(settings.data_directory).open_for_writing()
@@ -69,56 +63,39 @@ class Agent:
         self._memory_bytes = read_available_memory_bytes()
         self._urls = list(settings.coordinator_urls)
         self._client = self._create_client()
-        self._service, self._service_children = service, [service.child] if service else []
-        self._group = ProcessGroup(self._service_children)
+        self._group = ProcessGroup(())
         self._runners: dict[Task, _Runner] = {}
         self._highest_steps: dict[Task, int] = {}
         self._crash_count = 0
         self._retained_steps: list[int] | None = None  # None until the first reply
 
-    def run_assignments(self) -> None:
-        """Return after a stop signal, or at the end of the replay if settings.exit_when_done."""
+    def run_assignments(self) -> bool:
+        """Return False after a stop signal, or True at the end if settings.exit_when_done."""
         try:
             deadline_s = float("inf")
             while time.monotonic() < deadline_s:
                 if self._group.stop_signals:
                     deadline_s = min(deadline_s, time.monotonic() + LEAVE_TIMEOUT_S)
                     self._signal_runners(signal.SIGTERM)
-                    self._request_service_exit()
                 self._group.start_due_children()
                 reply = self._send_report()
                 if reply is not None:
                     self._apply_reply(reply)
                 self._delete_snapshots()
                 if reply and reply.is_done and self._settings.exit_when_done:
-                    return
+                    return True
                 is_forced = signal.SIGINT in self._group.stop_signals[1:]
                 is_running = any(runner.report.is_running for runner in self._runners.values())
                 if is_forced or (self._group.stop_signals and not is_running):
-                    return
+                    break
                 self._wait_for_runners(reply.poll_interval_s if reply else RETRY_INTERVAL_S)
+            return False
         except InputError as error:
             with suppress(NotIntervalReplayError):
                 self._send_report(str(error))
             raise
         finally:
-            self._signal_runners(signal.SIGKILL)
-            self._wait_for_service()
-            self._group.terminate_children(0.0)
-
-    def _request_service_exit(self) -> None:
-        if self._service:
-            self._service.request_exit(needs_handover=bool(self._group.stop_signals))
-
-    def _wait_for_service(self) -> None:
-        """A handover has its own timeout, and another Ctrl-C interrupts it."""
-        signals, deadline_s = self._group.stop_signals, time.monotonic() + LEAVE_TIMEOUT_S
-        self._request_service_exit()
-        while self._service and self._service.child.pid and signal.SIGINT not in signals[1:]:
-            if not signals and time.monotonic() >= deadline_s:
-                return
-            self._group.wait_for_exits()
-            self._request_service_exit()
+            self._group.kill_children()
 
     def _create_client(self) -> IntervalClient:
         return IntervalClient(self._urls[0], self._settings.credentials, REPORT_TIMEOUT_S)
@@ -156,7 +133,6 @@ class Agent:
                 runner.connection.close()
                 del self._runners[task]
         self._group.children = [runner.child for runner in self._runners.values()]
-        self._group.children += self._service_children
         for task, assignment in assignments.items():
             if task in self._runners:
                 self._runners[task].thread_count.value = assignment.thread_count
@@ -191,9 +167,6 @@ class Agent:
     def _wait_for_runners(self, timeout_s: float) -> None:
         """Wait for timeout_s or the exit of a runner, and update the runners' reports."""
         exit_codes = dict(self._group.wait_for_exits(timeout_s))
-        for child in exit_codes.keys() & self._service_children:
-            if not self._group.stop_signals:
-                self._group.schedule_restart(child, exit_codes[child])
         for task, runner in self._runners.items():
             runner.silent_time_s += timeout_s  # not the clock, which runs on during a suspension
             self._receive_messages(runner)

@@ -1,29 +1,27 @@
-"""Both sides of a handover while a machine replays intervals, and so has no worker process.
+"""Serving a machine's disk while it replays intervals, and so has no worker process.
 
-Its disk still has the runs of other coordinators. The service is a process of its own, because the
+The disk still has the runs of other coordinators. The service is a process of its own, because the
 Agent forks, and so can have no threads.
 """
 
 import asyncio
-import multiprocessing
-import os
 import signal
-import time
 from contextlib import suppress
 from functools import partial
 
 from exactring.cluster import protocol
-from exactring.cluster.machine.handover.final_attempts import RETRY_INTERVAL_S, finish_handover
-from exactring.cluster.network.addresses import choose_advertised_host
+from exactring.cluster.machine.events import LeaderHeard, LeaderMissed, ProcessExit
+from exactring.cluster.machine.handover.attempts import RETRY_INTERVAL_S
+from exactring.cluster.machine.supervisor_link import SupervisorLink
+from exactring.cluster.network.addresses import find_routed_host
 from exactring.cluster.network.credentials import load_tls_contexts
-from exactring.cluster.processes import HANDED_OVER_EXIT_CODE, UNRELEASED_EXIT_CODE, Child
 from exactring.cluster.replica import Replica
 from exactring.cluster.settings import WorkerSettings
 from exactring.cluster.worker.engine import delete_caches
-from exactring.cluster.worker.leader.departure import Departure
+from exactring.cluster.worker.leader.peer_updates import PeerUpdater
 from exactring.cluster.worker.resources import Resources
 from exactring.cluster.worker.training_thread import TrainingThread
-from exactring.errors import ExactringError, IncompleteCopyError
+from exactring.errors import ExactringError
 from exactring.kernels.threads import ThreadPool
 from exactring.replay.intervals.client import IntervalClient
 from exactring.replay.intervals.messages import PeerReply, PeerReport
@@ -34,62 +32,32 @@ PEER_REPORT_TIMEOUT_S = 2.0
 
 
 class HandoverService:
-    """child exits with HANDED_OVER_EXIT_CODE once the machine may exit with 0 after a signal."""
-
-    def __init__(self, settings: WorkerSettings) -> None:
-        self._settings, self._needs_handover = settings, multiprocessing.RawValue("b", False)
-        self.child = Child("the handover service", self._run_child)
-        self.noticed_at_s: float | None = None  # of the stop signal
-
-    def request_exit(self, needs_handover: bool) -> None:
-        if needs_handover and self.noticed_at_s is None:
-            self.noticed_at_s, self._needs_handover.value = time.monotonic(), True
-        if self.child.pid is None:
-            self.child.start_time_s = None
-        else:
-            os.kill(self.child.pid, signal.SIGTERM)
-
-    def _run_child(self) -> int:
-        process = _ServiceProcess(self._settings)
-        noticed_at_s = asyncio.new_event_loop().run_until_complete(process.serve_peers())
-        if self._needs_handover.value:
-            with suppress(IncompleteCopyError):  # the supervisor's last attempt reports it
-                finish_handover(self._settings.data_directory, process.tls, noticed_at_s)
-                return HANDED_OVER_EXIT_CODE
-        return UNRELEASED_EXIT_CODE
-
-
-class _ServiceProcess:
-    def __init__(self, settings: WorkerSettings) -> None:
-        directory = settings.data_directory
-        self._settings, self.tls = settings, load_tls_contexts(settings.credentials)
+    def __init__(self, settings: WorkerSettings, supervisor: SupervisorLink) -> None:
+        directory, tls = settings.data_directory, load_tls_contexts(settings.credentials)
         self._directory_lock = enter_directory(directory, partial(delete_caches, directory))
         history = Replica(directory)
         machine = MachineId(settings.machine, history.open_for_writing())
-        resources = Resources(settings, history, self.tls, ThreadPool(1))
-        training = TrainingThread(resources)  # for its endpoint
-        training.copy_receiver.expects_leader = False
-        self._departure = Departure(resources, training)
-        host = choose_advertised_host(settings.host, settings.coordinator_urls)
-        address = settings.advertised_host or host, training.endpoint.port
-        self._own_peer = protocol.Peer(machine, address, settings.zone)
+        self._resources = Resources(settings, history, tls, ThreadPool(1), supervisor=supervisor)
+        self._resources.routed_host = find_routed_host(settings.host, settings.coordinator_urls)
+        training = TrainingThread(self._resources)  # for its endpoint
+        self._receiver = training.copy_receiver
+        self._receiver.expects_leader = False
+        self._peer_updater = PeerUpdater(self._resources, training, machine)
         self._peers: protocol.Peers | None = None
 
-    async def serve_peers(self) -> float:
-        """Return the time of SIGTERM, once the peers know that this machine leaves."""
-        exit_requested, departure = asyncio.Event(), self._departure
+    async def serve_peers(self) -> ProcessExit:
+        """Return after SIGTERM, once the coordinator's list of peers is stored."""
+        exit_requested = asyncio.Event()
         asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, exit_requested.set)
+        signal.pthread_sigmask(signal.SIG_UNBLOCK, {signal.SIGTERM})
         polling = asyncio.create_task(self._poll_peers())
         await exit_requested.wait()
-        noticed_at_s = time.monotonic()
         polling.cancel()
-        departure.announce(lambda _: None)
+        self._receiver.is_process_leaving = True
         while (reply := await self._update_peers()) and reply.peers is None:
             await asyncio.sleep(RETRY_INTERVAL_S)  # the stored list may lack new machines
-        if reply:
-            departure.receive_release(protocol.Release(is_handed_over=False))
-        await departure.wait_until_released()
-        return noticed_at_s
+        await self._peer_updater.wait_until_stored()
+        return ProcessExit.RELEASED
 
     async def _poll_peers(self) -> None:
         while True:
@@ -98,13 +66,17 @@ class _ServiceProcess:
 
     async def _update_peers(self) -> PeerReply | None:
         """Return None if no coordinator answers."""
-        report = PeerReport(self._own_peer, self._departure.is_announced)
-        for url in self._settings.coordinator_urls:
+        resources, settings = self._resources, self._resources.settings
+        report = PeerReport(self._peer_updater.describe_own_peer(), self._receiver.is_leaving)
+        for url in settings.coordinator_urls:
             with suppress(ExactringError):  # the Agent notices that too
-                client = IntervalClient(url, self._settings.credentials, PEER_REPORT_TIMEOUT_S)
+                client = IntervalClient(url, settings.credentials, PEER_REPORT_TIMEOUT_S)
                 reply = await asyncio.to_thread(client.send_peer_report, report)
+                if reply.peers:  # this coordinator moves no vote, so its restart is not awaited
+                    resources.report_contact(LeaderHeard(reply.peers.failure_timeout_s, False))
                 if reply.peers and reply.peers != self._peers:
                     self._peers = reply.peers
-                    self._departure.receive_peers(reply.peers)
+                    self._peer_updater.receive_peers(reply.peers)
                 return reply
+        resources.report_contact(LeaderMissed(has_follower=False))
         return None

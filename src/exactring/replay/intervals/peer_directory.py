@@ -29,10 +29,7 @@ class PeerDirectory:
         names = sort_into_holder_order(self._peers)
         index = names.index(name)
         items = [self._peers[names[index - offset]] for offset in list_peer_offsets(len(names))]
-        lost_names = tuple(peer.machine.name for peer, deadline_s in items if deadline_s < now_s)
-        peers = Peers(
-            [peer for peer, _ in items], len(lost_names), timeout_s, lost_names=lost_names
-        )
+        peers = Peers([peer for peer, _ in items], timeout_s)
         if now_s < self._complete_at_s:  # a leaving machine reports again
             return PeerReply(None, interval_s)
         if report.is_leaving:

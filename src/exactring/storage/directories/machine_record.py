@@ -56,13 +56,9 @@ class PeerList(Struct, frozen=True):
     """The machines that a leader named last, and those that have sent a notice since."""
 
     machines: list[Peer]
-    lost_count: Natural
     failure_timeout_s: float
-    is_last: bool = False
-    lost_names: tuple[str, ...] = ()
-    coordinator_urls: tuple[str, ...] = ()
-    former_machines: tuple[MachineId, ...] = ()
-    is_incomplete: bool = False
+    coordinator_urls: tuple[str, ...] = ()  # of this machine, when a leader last sent a list
+    former_machines: tuple[MachineId, ...] = ()  # its peers under earlier coordinator_urls
 
 
 class MachineRecord(Struct, frozen=True, kw_only=True):

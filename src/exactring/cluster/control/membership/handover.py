@@ -13,8 +13,10 @@ from exactring.cluster.control.commit.publisher import Publisher
 from exactring.cluster.control.copies.placement import MIN_HOLDER_COUNT
 from exactring.cluster.control.membership.generation import Generation
 from exactring.cluster.control.membership.peer_lists import PeerLists, describe_peer
+from exactring.cluster.control.reporting import describe_state
 from exactring.cluster.control.roster import Machine, Worker
 from exactring.cluster.control.term_state import TermState
+from exactring.cluster.status import FINAL_STATES
 from exactring.storage.commit_record import MachineId, Membership
 
 BATCH_WAIT_IN_TIMEOUTS = 0.1  # for the notices of a machine's other workers, and of other machines
@@ -26,7 +28,7 @@ QUORUM_WAIT_IN_TIMEOUTS = 4  # after a notice, for the voters without which no v
 class _Leave:
     """One machine's progress. The numbers are those of its ConfirmCopies requests."""
 
-    receivers: list[Machine] = field(default_factory=list)  # of the last request
+    receivers: list[Machine] | None = None  # of the last request
     final_number: int | None = None  # the first since which no generation has written to its disk
     confirmed_number: int = -1
     holders: list[Machine] = field(default_factory=list)  # that the confirmation relies on
@@ -47,7 +49,6 @@ class Handover:
         self._noticed_machines: set[MachineId] = set()
         self._numbers = itertools.count()
         self._noticed_at_s = self._notices_due_at_s = state.context.now_s
-        self._has_recorded_earlier_losses = False
         self._is_training = False  # or it was, at this coordinator's SIGTERM or in these leaves
         self._ending: tuple[Generation, list[Machine]] | None = None  # its end detaches them
 
@@ -85,7 +86,7 @@ class Handover:
 
     def receive_confirmation(self, machine: Machine, message: protocol.CopiesConfirmed) -> None:
         if leave := self._leaves.get(machine):
-            receivers = {receiver.id: receiver for receiver in leave.receivers}
+            receivers = {receiver.id: receiver for receiver in leave.receivers or ()}
             if receivers.keys() >= set(message.machines):
                 leave.confirmed_number = message.number
                 leave.holders = [receivers[machine_id] for machine_id in message.machines]
@@ -99,7 +100,6 @@ class Handover:
         leaves = {m: self._leaves.get(m) or _Leave() for m in machines if m.is_leaving}
         roster.set_detached(self._leaves.keys() - leaves.keys(), False)
         self._leaves = leaves
-        self._record_earlier_losses()
         self._peer_lists.send_changes()
         if not leaves:
             context.leaving_machines, self._ending = frozenset(), None
@@ -112,8 +112,8 @@ class Handover:
         if len(self._list_staying()) < MIN_HOLDER_COUNT <= len(remaining):
             roster.lift_optional_quarantines()
         staying = self._list_staying()
-        if len(staying) < MIN_HOLDER_COUNT:
-            self._advance_without_holders(remaining)
+        if leaves and len(staying) < MIN_HOLDER_COUNT:
+            self._await_receivers(remaining)
         elif context.now_s < self._noticed_at_s + BATCH_WAIT_IN_TIMEOUTS * context.timeout_s:
             return
         elif leaves:
@@ -132,29 +132,23 @@ class Handover:
         context = self._context
         return context.now_s >= self._noticed_at_s + QUORUM_WAIT_IN_TIMEOUTS * context.timeout_s
 
-    def _record_earlier_losses(self) -> None:
-        """A machine that this leader has not seen may have been lost just before its term."""
-        newest, context = self._state.discovery.newest, self._context
-        if self._has_recorded_earlier_losses or not (self._workers and newest):
-            return
-        self._has_recorded_earlier_losses = True
-        for member in (*self._state.list_known_machines(), *newest.absent):
-            has_left = (
-                member.disk_id in context.retired_disk_ids or member in self._noticed_machines
-            )
-            if not (has_left or self._roster.find_machine(member)):
-                self._roster.lost_at_s.setdefault(member.name, context.started_at_s)
+    def _await_receivers(self, remaining: list[Machine]) -> None:
+        """Fewer than two usable machines stay. The leaving ones wait until their own deadlines.
 
-    def _advance_without_holders(self, remaining: list[Machine]) -> None:
-        """Fewer than two usable machines stay. It is a shutdown, unless others may come back."""
-        context, roster = self._context, self._roster
+        Only an ended job releases them, unless machines that it has lost may still reconnect.
+        """
+        state, context, roster = self._state, self._context, self._roster
         context.leaving_machines, self._ending = frozenset(), None
         roster.set_detached(self._leaves, False)
-        publisher, wait_s = self._state.publisher, RECONNECT_WAIT_IN_TIMEOUTS * context.timeout_s
-        is_stopping = self._state.is_handing_over and publisher and not publisher.is_idle
-        if len(remaining) + self._peer_lists.count_recent_losses() >= MIN_HOLDER_COUNT:
+        is_complete = state.recovery is not None and state.recovery.is_complete
+        has_ended = is_complete or describe_state(state)[0] in FINAL_STATES
+        receiver_count = len(remaining) + self._peer_lists.count_recent_losses()
+        if not has_ended or receiver_count >= MIN_HOLDER_COUNT:
             self._request_confirmations(remaining)
-        elif context.now_s >= roster.unplanned_change_at_s + wait_s and not is_stopping:
+            return
+        is_saving = state.is_handing_over and state.publisher and not state.publisher.is_idle
+        wait_s = RECONNECT_WAIT_IN_TIMEOUTS * context.timeout_s
+        if context.now_s >= roster.unplanned_change_at_s + wait_s and not is_saving:
             self._release_workers()
 
     def _advance_leaves(self, staying: list[Machine]) -> None:

@@ -34,10 +34,10 @@ def list_peer_offsets(machine_count: int) -> list[int]:
 
 class PeerLists:
     def __init__(self, state: TermState) -> None:
-        self._state, self._context, self._roster = state, state.context, state.roster
+        self._context, self._roster = state.context, state.roster
         self._peers: dict[str, Peer] = {}  # by name, of the connected and the recently lost
         self._sent: WeakKeyDictionary[Worker, Peers] = WeakKeyDictionary()
-        self._sent_inputs: tuple[float, int, bool] | None = None
+        self._sent_inputs: tuple[float, int] | None = None
         self._sent_at_s = -math.inf
 
     def count_recent_losses(self) -> int:
@@ -49,24 +49,23 @@ class PeerLists:
         return [name for name, at_s in self._roster.lost_at_s.items() if at_s > oldest_s]
 
     def send_changes(self) -> None:
-        context, roster, is_last = self._context, self._roster, self._state.is_handing_over
+        context, roster = self._context, self._roster
         lost_names = self._list_recent_losses()
-        inputs = roster.changed_at_s, len(lost_names), is_last
+        inputs = roster.changed_at_s, len(lost_names)
         if inputs == self._sent_inputs or context.run.expected_machines:
             return
         is_quiet = context.now_s >= roster.changed_at_s + QUIET_PERIOD * context.timeout_s
         is_overdue = context.now_s >= self._sent_at_s + MAX_DELAY * context.timeout_s
-        if not (is_quiet or is_overdue or is_last):
+        if not (is_quiet or is_overdue):
             return
         self._sent_inputs, self._sent_at_s = inputs, context.now_s
         self._peers = {name: self._peers[name] for name in lost_names if name in self._peers}
         self._peers |= {name: describe_peer(machine) for name, machine in roster.machines.items()}
         ring = [self._peers[name] for name in sort_into_holder_order(self._peers)]
-        offsets, lost = list_peer_offsets(len(ring)), set(lost_names)
+        offsets = list_peer_offsets(len(ring))
         for index, peer in enumerate(ring):
             peers = [ring[(index + offset) % len(ring)] for offset in offsets]
-            names = tuple(p.machine.name for p in peers if p.machine.name in lost) if lost else ()
-            message = Peers(peers, len(lost_names), context.timeout_s, is_last, names)
+            message = Peers(peers, context.timeout_s)
             machine = roster.machines.get(peer.machine.name)
             for worker in machine.workers.values() if machine else ():
                 if self._sent.get(worker) != message:

@@ -52,11 +52,10 @@ class PeerClient:
         with self._open_request(ListingRequest(self.peer.machine.disk_id, runs)) as connection:
             return receive_value(connection, PeerListing)
 
-    def send_notice(self, sender: Peer, is_leaving: bool, has_moved: bool) -> bool:
-        """Return whether the peer is leaving."""
-        notice = PeerNotice(self.peer.machine.disk_id, sender, is_leaving, has_moved)
+    def send_notice(self, sender: Peer, has_moved: bool) -> None:
+        notice = PeerNotice(self.peer.machine.disk_id, sender, has_moved)
         with self._open_request(notice) as connection:
-            return receive_value(connection, bool)
+            receive_value(connection, bool)
 
     def offer_chunks(
         self, offer: ChunkOffer, read_states: Callable[[list[ChunkKey]], Iterable[bytes | None]]

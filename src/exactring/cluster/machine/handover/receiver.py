@@ -20,6 +20,7 @@ from exactring.cluster.machine.handover.peer_client import (
     send_value,
 )
 from exactring.cluster.machine.peer_registry import read_peers
+from exactring.cluster.machine.supervisor_link import SupervisorLink
 from exactring.cluster.network.blob_transfer import receive_blobs
 from exactring.cluster.network.chunk_transfer import receive_chunks
 from exactring.cluster.network.handover_messages import (
@@ -44,13 +45,21 @@ from exactring.transport.connection import Connection
 
 
 class CopyReceiver:
-    def __init__(self, directory: Path, disk_id: str) -> None:
+    def __init__(
+        self, directory: Path, disk_id: str, supervisor: SupervisorLink | None = None
+    ) -> None:
         self._directory, self._disk_id = directory, disk_id
         self._history_lock = threading.Lock()
-        self.is_leaving = False
+        self._supervisor = supervisor or SupervisorLink()
+        self.is_process_leaving = False
         self.expects_leader = True  # which makes a run the current one of an empty directory
         self.write_count = 0  # only its changes matter, so a lost increment is harmless
         self.vote_listener: Callable[[], None] = lambda: None
+
+    @property
+    def is_leaving(self) -> bool:
+        """It is True in all processes of a machine before any of them offers its chunks."""
+        return self.is_process_leaving or self._supervisor.is_machine_leaving
 
     def serve_request(self, connection: Connection, request: HandoverRequest) -> None:
         if request.disk_id != self._disk_id:

@@ -6,8 +6,6 @@ history of each run. That needs no leader, so it is the same in every state of t
 
 import itertools
 import logging
-import math
-import time
 import zlib
 from collections import defaultdict
 from collections.abc import Iterator, Sequence
@@ -15,6 +13,7 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 from pathlib import Path
 
+from exactring.cluster.machine.events import CopiesAdvanced
 from exactring.cluster.machine.handover.held_runs import (
     is_former_peer,
     map_damaged_runs,
@@ -24,7 +23,8 @@ from exactring.cluster.machine.handover.held_runs import (
 )
 from exactring.cluster.machine.handover.peer_client import PeerClient
 from exactring.cluster.machine.handover.votes import VoteSender, offer_history
-from exactring.cluster.machine.peer_registry import PeerState, get_peer_state
+from exactring.cluster.machine.leave import REQUIRED_COPY_COUNT
+from exactring.cluster.machine.supervisor_link import SupervisorLink
 from exactring.cluster.network.handover_messages import (
     ChunkKey,
     ChunkOffer,
@@ -37,7 +37,6 @@ from exactring.storage.commit_record import MachineId
 from exactring.storage.directories.history import HistoryStore
 from exactring.transport.endpoint import TlsContexts
 
-REQUIRED_COPY_COUNT = 2
 MAX_OFFER_BYTES = 8 << 20
 MAX_PARALLEL_REQUESTS = 16
 RESERVED_BYTES = 1 << 20  # of a receiver's disk, for its commit records
@@ -52,9 +51,6 @@ class Confirmation:
     copy_counts: dict[str, int] = field(default_factory=dict)  # by the part's description
     machines: set[MachineId] = field(default_factory=set)  # which confirmed those copies
     staying_count: int = 0  # of the peers that answered
-    answering_names: list[str] = field(default_factory=list)
-    leaving_names: list[str] = field(default_factory=list)  # of those
-    refusing_names: list[str] = field(default_factory=list)  # the other peers were silent
 
     def list_parts(self, below_copy_count: int = REQUIRED_COPY_COUNT) -> list[str]:
         return [part for part, count in self.copy_counts.items() if count < below_copy_count]
@@ -75,13 +71,17 @@ class _Receiver:
 
 
 class CopySender:
-    def __init__(self, directory: Path, tls: TlsContexts | None) -> None:
+    def __init__(
+        self, directory: Path, tls: TlsContexts | None, supervisor: SupervisorLink | None = None
+    ) -> None:
+        self._supervisor = supervisor or SupervisorLink()
         self._directory, self._tls = directory, tls
         self._confirmed: dict[Peer, defaultdict[tuple[Path, int], set[ChunkKey]]] = {}
         self._runs: dict[Path, RunKey] = {}
         self._unreadable: set[ChunkKey] = set()  # on this disk, in the current attempt
         self._last_steps: dict[Path, int] = {}  # of the first attempt; training may add later ones
-        self.advanced_at_s = -math.inf  # when a peer last confirmed a chunk up to those steps
+        self._confirmed_count = 0  # of the copies up to those steps; a lost increment is harmless
+        self._can_complete = False  # the current attempt has enough receivers
 
     def confirm_copies(self, peers: Sequence[Peer], timeout_s: float) -> Confirmation:
         """Make one attempt, in which other peers take the place of those that fail."""
@@ -102,11 +102,7 @@ class CopySender:
             staying = [item for item in receivers if not listings[item.client].is_leaving]
             staying = self._exclude_moved(staying, listings)
             result.staying_count = len(self._exclude_retired(self._directory, staying))
-            result.answering_names = [client.peer.machine.name for client in listings]
-            result.leaving_names = [c.peer.machine.name for c in listings if listings[c].is_leaving]
-            result.refusing_names = [
-                c.peer.machine.name for c in clients if isinstance(replies[c], ConnectionError)
-            ]
+            self._can_complete = result.staying_count >= REQUIRED_COPY_COUNT
             for path in self._runs:
                 try:
                     is_deleted = _is_deleted_run(path, self._runs[path], receivers)
@@ -142,14 +138,7 @@ class CopySender:
         self, receivers: list[_Receiver], listings: dict[PeerClient, PeerListing]
     ) -> list[_Receiver]:
         """Machines that may serve another cluster are used only if too few others stay."""
-        names = {item: item.client.peer.machine.name for item in receivers}
-        states = {item: get_peer_state(self._directory, name) for item, name in names.items()}
-        members = [
-            item
-            for item in receivers
-            if states[item] != PeerState.HAS_MOVED
-            and not is_former_peer(self._directory, listings[item.client])
-        ]
+        members = [r for r in receivers if not is_former_peer(self._directory, listings[r.client])]
         return members if len(members) >= REQUIRED_COPY_COUNT else receivers
 
     def _exclude_retired(self, path: Path, receivers: list[_Receiver]) -> list[_Receiver]:
@@ -315,8 +304,9 @@ class CopySender:
         if confirmed := set(offer.keys) - missing:
             listed |= confirmed
             receiver.confirmed[path, offer.step] |= confirmed
-            if offer.step <= self._last_steps[path]:
-                self.advanced_at_s = time.monotonic()
+            if offer.step <= self._last_steps[path] and self._can_complete:
+                self._confirmed_count += len(confirmed)
+                self._supervisor.send_report(CopiesAdvanced(self._confirmed_count))
         if not missing <= self._unreadable:
             receiver.free_byte_count = 0
 

@@ -19,10 +19,10 @@ from aiohttp import ClientWebSocketResponse as Socket
 
 from exactring.cluster import protocol
 from exactring.cluster.control.health.heartbeats import INTERVALS_PER_LEADER_TIMEOUT
+from exactring.cluster.machine.events import LeaderMissed, ProcessExit
 from exactring.cluster.network.addresses import find_routed_host, format_url
 from exactring.cluster.network.connector import UserCheckingConnector
 from exactring.cluster.network.fragments import SUBPROTOCOL, MessageFraming
-from exactring.cluster.processes import INTERVAL_REPLAY_EXIT_CODE
 from exactring.cluster.worker.resources import Resources, Send
 from exactring.system.decoding import DECODE_ERRORS
 
@@ -95,20 +95,21 @@ class _Dialer:
             if is_delayed or round_count:
                 await asyncio.sleep(self._draw_delay_s(round_count))
             is_waiting = round_count > 0 and time.monotonic() >= waiting_at_s
+            has_follower = False
             for _ in urls:
                 url, self._next_index = urls[self._next_index], (self._next_index + 1) % len(urls)
                 try:
                     return url, await self._open_socket(url, timeouts[url], is_waiting)
                 except (aiohttp.ClientError, OSError) as error:
                     if getattr(error, "status", None) == HTTPStatus.CONFLICT:
-                        os._exit(INTERVAL_REPLAY_EXIT_CODE)  # the supervisor takes over
-                    if isinstance(error, aiohttp.WSServerHandshakeError):
-                        self._resources.contacted_at_s = time.monotonic()
+                        os._exit(ProcessExit.NEEDS_AGENT)
+                    has_follower |= isinstance(error, aiohttp.WSServerHandshakeError)
                     # A longer wait for a paused coordinator would delay the failover of a ring.
                     may_wait_longer = len(urls) == 1 or not self._get_ring_size()
                     if isinstance(error, TimeoutError) and may_wait_longer:
                         timeouts[url] = min(2 * timeouts[url], MAX_CONNECT_TIMEOUT_FACTOR)
                     self._log_problem(url, error)
+            self._resources.report_contact(LeaderMissed(has_follower))
             round_count += 1
 
     def _draw_delay_s(self, round_count: int) -> float:
@@ -152,7 +153,7 @@ class _Connection:
         self._framing = MessageFraming(socket.protocol)
         self._outbox: asyncio.Queue[bytes] = asyncio.Queue()
         self._outbox.put_nowait(protocol.encode_message(hello))
-        self._is_open = resources.is_connected = True
+        self._is_open = True
         self._heard_at_s = self._loop.time()
         self._search: asyncio.Task[tuple[str, Socket]] | None = None
         self._reader = asyncio.create_task(self._read_messages(open_session(self._send)))
@@ -182,8 +183,8 @@ class _Connection:
         return None
 
     async def close(self) -> None:
-        self._is_open = self._resources.is_connected = False
-        self._resources.contacted_at_s = time.monotonic()
+        self._is_open = False
+        self._resources.disconnection_count += 1
         self._reader.cancel()
         self._writer.cancel()
         await self._close_socket(self._socket)

@@ -9,13 +9,14 @@ from typing import NoReturn
 from msgspec.structs import replace
 
 from exactring.cluster import protocol
+from exactring.cluster.machine.events import ProcessExit
 from exactring.cluster.worker.engine import delete_caches
 from exactring.cluster.worker.resources import Resources, Send
 from exactring.cluster.worker.threads import RESTART_EXIT_CODE
 from exactring.storage.directories.blobs import DamagedHistoryError
 from exactring.storage.directories.ledger_spool import LedgerSpool
 from exactring.storage.directories.run_deletion import free_exported_runs, retry_on_full_disk
-from exactring.storage.directories.run_switch import is_switch_requested, request_switch
+from exactring.storage.directories.run_switch import request_switch
 from exactring.storage.directories.stored_runs import describe_runs, mark_run_ended
 from exactring.system import failpoints
 
@@ -48,14 +49,6 @@ def read_promise(resources: Resources) -> tuple[int, str]:
         return 0, ""
 
 
-def check_directory(resources: Resources) -> None:
-    """Restart if the directory was wiped or swapped, or if another worker wants to switch runs."""
-    read_promise(resources)
-    with suppress(OSError):
-        if is_switch_requested(resources.settings.data_directory):
-            os._exit(RESTART_EXIT_CODE)
-
-
 def record_job_end(resources: Resources) -> None:
     with suppress(OSError):  # the published record usually shows it too
         mark_run_ended(resources.settings.data_directory)
@@ -70,7 +63,7 @@ def restart_for_switch(resources: Resources, disk_id: str, request: protocol.Swi
 
     retry_on_full_disk(partial(request_switch, directory, disk_id, request.name), free_space)
     _logger.info("restarting, because the coordinator has another job")
-    os._exit(RESTART_EXIT_CODE)
+    os._exit(ProcessExit.SWITCH_REQUESTED)
 
 
 def restart_as_new_disk(error: DamagedHistoryError) -> NoReturn:
