@@ -1,0 +1,71 @@
+"""Where a run's blobs go, and when they are deleted."""
+
+import os
+import shutil
+
+import pytest
+
+from exactring import api
+from exactring.audit.verify import verify_bundle
+from exactring.cluster.run_reader import open_run
+from exactring.errors import MismatchError
+from exactring.saved_state.checksums import write_checksums
+from exactring.storage.backups.store import MANIFEST_TIMEOUT_S, BackupStore
+from exactring.storage.blob_store import PART_BYTES
+from exactring.storage.directories.history_reader import HistoryReader
+from tests.support.backups import flip_bit, train_job
+from tests.support.cli.job_edits import count_next_exclusions, prepare_customers, write_customer_job
+
+pytestmark = pytest.mark.slow
+
+
+def read_record(run):
+    return open_run(run).read_history().record
+
+
+def test_list_of_keys_reaches_the_bundle_through_the_voters_and_a_backup(tmp_path):
+    keys = ["C7", *(f"C{1000 + index}" for index in range(PART_BYTES // 15))]
+    (tmp_path / "erased.txt").write_text("\n".join(keys))
+    options = "--key", "customer", "--exclude-file", f"customer={tmp_path}/erased.txt"
+    prepare_customers(tmp_path, "dataset", 100, "--label", "default", *options, "--reader-version", 5)
+    job, (path,) = write_customer_job(tmp_path / "job.toml"), tmp_path.glob("*/exclusions-*.bin")
+    assert len(expected := path.read_bytes()) > PART_BYTES
+    train_job(job, tmp_path / "run", "--until-step", 6, "--backup", tmp_path / "first")
+    shutil.rmtree(tmp_path / "run/coordinator")
+    (tmp_path / "erased.txt").write_text("C7")  # the same records, and so the same dataset hash
+    prepare_customers(tmp_path, "dataset", 100, "--label", "default", *options, "--reader-version", 5)
+    assert not path.exists()
+    train_job(job, tmp_path / "run", "--backup", tmp_path / "backup")
+    api.export(tmp_path / "backup", bundle := tmp_path / "bundle")
+    assert (copy := bundle / "preprocessing" / path.name).read_bytes() == expected
+    for damage in flip_bit, os.unlink:
+        damage(copy)
+        write_checksums(bundle)
+        with pytest.raises(MismatchError, match=path.name):
+            verify_bundle(bundle)
+
+
+def test_machine_without_a_vote_has_the_small_blobs(tmp_path):
+    prepare_customers(tmp_path, "dataset", 100)
+    train_job(write_customer_job(tmp_path / "job.toml", "C7"), tmp_path / "run", "--workers", 6)
+    record, directories = read_record(tmp_path / "run"), list(tmp_path.glob("run/machines/*"))
+    assert len(record.members) < len(directories)
+    for directory in directories:
+        assert set(HistoryReader(directory).blobs.list_intact_hashes()) == set(record.file_hashes)
+
+
+def test_blobs_of_a_replaced_revision_are_deleted_everywhere(tmp_path):
+    prepare_customers(tmp_path, "dataset", 100)
+    job, run, backup = tmp_path / "job.toml", tmp_path / "run", tmp_path / "backup"
+    train_job(write_customer_job(job, "C7"), run, "--backup", backup, "--until-step", 3)
+    blob_hash = read_record(run).lineage_hash
+    for path in backup.glob("preprocessing*/*"):
+        os.utime(path, (0, path.stat().st_mtime - MANIFEST_TIMEOUT_S))
+    train_job(write_customer_job(job, "C7", "C8"), run, "--backup", backup, "--until-step", 5)
+    assert not any(run.rglob(blob_hash))
+    assert blob_hash in {item.record.lineage_hash for item in BackupStore(backup).read_manifests()}
+    assert len(list(backup.rglob(blob_hash))) == 2
+    train_job(job, run, "--backup", backup)
+    assert not any(backup.rglob(blob_hash))
+    shutil.rmtree(tmp_path / "dataset")
+    assert count_next_exclusions(tmp_path, backup, "next") == 20
