@@ -11,6 +11,6 @@ and `stop` exit with 5. Code 1 would make systemd restart the coordinator, which
 released only after that backup, because they upload it. If they receive it before the coordinator, training pauses after their save, so that no later
 step is published.
 
-**Test.** The two `sigterm` tests and `test_a_failed_last_backup_has_an_exit_code_and_a_rerun_completes_it` in `tests/cluster/test_last_backup.py`.
+**Test.** The two `sigterm` tests and `test_a_failed_last_backup_has_an_exit_code_and_a_rerun_completes_it` in `tests/cluster/coordinator/test_last_backup.py`.
 
 **Cost.** SIGTERM to a leader, and so a planned failover, takes one upload longer, and about 30 s longer during an outage of the store.

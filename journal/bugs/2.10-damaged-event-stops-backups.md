@@ -8,6 +8,6 @@
 
 **Fix.** The first well-formed line names it. An unreadable log fails no backup, and repeated lines are read once.
 
-**Test.** `test_a_damaged_first_event_does_not_prevent_the_backup` in `tests/cluster/test_backup_content.py`.
+**Test.** `test_a_damaged_first_event_does_not_prevent_the_backup` in `tests/cluster/coordinator/test_backup_content.py`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** The driver reports it. The script now measures 3 s.
 
-**Test.** `test_an_upload_ends_when_its_holders_time_out` in `tests/cluster/test_last_backup.py`.
+**Test.** `test_an_upload_ends_when_its_holders_time_out` in `tests/cluster/coordinator/test_last_backup.py`.
 
 **Cost.** None.

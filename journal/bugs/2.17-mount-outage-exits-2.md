@@ -8,6 +8,6 @@
 
 **Fix.** Only the error numbers of a wrong path or missing permission do. With any other the job starts, and reports `backup_error`.
 
-**Test.** `test_an_outage_of_the_mount_does_not_prevent_a_start` in `tests/cluster/test_backup_content.py`.
+**Test.** `test_an_outage_of_the_mount_does_not_prevent_a_start` in `tests/cluster/coordinator/test_backup_content.py`.
 
 **Cost.** None.

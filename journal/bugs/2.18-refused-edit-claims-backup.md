@@ -9,6 +9,6 @@
 **Fix.** A directory with only that file counts as empty. Skipping the write would have lost the test of write access, and left such paths of earlier
 releases blocked.
 
-**Test.** `test_a_refused_edit_does_not_claim_the_backup` in `tests/cluster/test_backup_content.py`.
+**Test.** `test_a_refused_edit_does_not_claim_the_backup` in `tests/cluster/coordinator/test_backup_content.py`.
 
 **Cost.** Of two jobs that start on one empty path, the later one to back up gets `backup_error` instead of a refusal.

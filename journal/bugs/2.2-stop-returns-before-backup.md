@@ -8,6 +8,6 @@
 
 **Fix.** The status stays `running`, with a reason, until the last backup has ended. That also covers scripts that poll for `finished`.
 
-**Test.** `test_stop_waits_for_the_last_backup` in `tests/cluster/test_last_backup.py`.
+**Test.** `test_stop_waits_for_the_last_backup` in `tests/cluster/coordinator/test_last_backup.py`.
 
 **Cost.** `stop` takes as long as the upload.

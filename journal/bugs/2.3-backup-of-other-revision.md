@@ -9,6 +9,6 @@
 **Fix.** Each attempt requires that the published job can continue the backup's job. The leader always stores its own step, and reports only that.
 `train` refuses the path at its start. A `coordinator` may have an outdated job file, so it starts and reports `backup_error`.
 
-**Test.** `test_a_backup_of_a_later_revision_is_not_reported_as_this_jobs` in `tests/cluster/test_backup_content.py`.
+**Test.** `test_a_backup_of_a_later_revision_is_not_reported_as_this_jobs` in `tests/cluster/coordinator/test_backup_content.py`.
 
 **Cost.** A run that is behind its backup now uploads its steps.

@@ -11,7 +11,7 @@
 skipping a step dropped the exclusions that only its manifest had, and the manifest's record had no checksum. File types and sizes are checked before
 a read.
 
-**Test.** `test_a_resumed_run_replaces_the_damaged_step_and_keeps_its_exclusions` and the next three tests in `tests/cluster/test_backup_content.py`.
+**Test.** `test_a_resumed_run_replaces_the_damaged_step_and_keeps_its_exclusions` and the next three tests in `tests/cluster/coordinator/test_backup_content.py`.
 
 **Cost.** The leader reads each backup once, and the archives once in each term. `status BACKUP` reads the newest step and all archives. Damage that
 changes no time or ETag is seen only by the next term or reader.

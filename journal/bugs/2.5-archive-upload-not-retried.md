@@ -9,6 +9,6 @@
 **Fix.** A missing archive fails the attempt, so it sets `backup_error` and is retried. The step's manifest is still written first, so that a lost
 archive does not prevent new steps from being stored.
 
-**Test.** `test_a_failed_archive_is_reported_and_retried_after_the_end` in `tests/cluster/test_backup_content.py`.
+**Test.** `test_a_failed_archive_is_reported_and_retried_after_the_end` in `tests/cluster/coordinator/test_backup_content.py`.
 
 **Cost.** `backup_step` stands still while an archive has no copy anywhere.

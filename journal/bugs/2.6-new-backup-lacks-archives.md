@@ -8,7 +8,7 @@
 
 **Fix.** The last backup is retried until it has every archive (2.5-archive-upload-not-retried.md).
 
-**Test.** `test_a_failed_archive_is_reported_and_retried_after_the_end` in `tests/cluster/test_backup_content.py` restores a finished run into a new
+**Test.** `test_a_failed_archive_is_reported_and_retried_after_the_end` in `tests/cluster/coordinator/test_backup_content.py` restores a finished run into a new
 backup.
 
 **Cost.** None.

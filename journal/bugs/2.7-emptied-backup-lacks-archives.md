@@ -8,6 +8,6 @@
 
 **Fix.** Each attempt lists every archive's files, and trusts a passed check only while their versions stay. An idle run repeats that every interval.
 
-**Test.** `test_an_emptied_backup_regains_its_archives` in `tests/cluster/test_backup_content.py`.
+**Test.** `test_an_emptied_backup_regains_its_archives` in `tests/cluster/coordinator/test_backup_content.py`.
 
 **Cost.** About three requests for each archive and backup.

@@ -9,6 +9,6 @@
 **Fix.** Manifests are compared by content, and a new one takes the next number of its step. A deposed leader cannot outrank it: the numbers are
 listed before the writer checks that its job can continue the backup's.
 
-**Test.** `test_an_edit_at_the_resumed_step_reaches_the_backup` in `tests/cluster/test_backup_content.py`.
+**Test.** `test_an_edit_at_the_resumed_step_reaches_the_backup` in `tests/cluster/coordinator/test_backup_content.py`.
 
 **Cost.** None.

@@ -15,7 +15,7 @@ differing `job_input_hash`. A ledger that skipped an exclusion of its own job, a
 (exit code 4).
 
 **Test.** `test_edited_run_refuses_the_earlier_job_and_its_later_bundle` in `tests/cli/test_job_edits.py`;
-`test_origin_of_an_earlier_revision_never_supplies_a_differing_step` in `tests/cluster/test_revisions.py`;
+`test_origin_of_an_earlier_revision_never_supplies_a_differing_step` in `tests/cluster/control/commit/test_revisions.py`;
 `tests/simulation/test_edits.py`.
 
 **Cost.** None measured.

@@ -16,7 +16,7 @@ leader with an unpublished edit now waits for 24 failure timeouts. Of two reruns
 above 120, one finished. The other was `paused` at its deadline, with no quarantine for a bitmap; it needs all eight
 workers, and its logs were not kept.
 
-**Test.** `test_follower_leads_only_with_the_bitmaps_of_the_stored_revision` in `tests/cluster/test_revisions.py`.
+**Test.** `test_follower_leads_only_with_the_bitmaps_of_the_stored_revision` in `tests/cluster/control/commit/test_revisions.py`.
 
 **Cost.** Up to 15 more copies of each bitmap, at one bit per record. If a leader with an unpublished edit is cut off
 from the machines, the failover takes 120 s instead of 15 s by default.

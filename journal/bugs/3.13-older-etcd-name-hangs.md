@@ -8,6 +8,6 @@
 
 **Fix.** `find_foreign_run_problem` refuses such a record, for leaders and followers alike.
 
-**Test.** `test_leader_refuses_the_store_of_another_job` in `tests/cluster/test_revisions.py`.
+**Test.** `test_leader_refuses_the_store_of_another_job` in `tests/cluster/control/commit/test_revisions.py`.
 
 **Cost.** None.

@@ -10,6 +10,6 @@ SIGTERM.
 **Fix.** The [same comparison](3.1-bundle-of-earlier-revision.md) refuses the backup. Steps that both ledgers have
 must be equal.
 
-**Test.** `test_origin_of_an_earlier_revision_never_supplies_a_differing_step` in `tests/cluster/test_revisions.py`.
+**Test.** `test_origin_of_an_earlier_revision_never_supplies_a_differing_step` in `tests/cluster/control/commit/test_revisions.py`.
 
 **Cost.** None.

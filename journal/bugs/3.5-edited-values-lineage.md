@@ -12,6 +12,6 @@ the dataset may lack its own exclusions' file. The job file's values are stored 
 by column.
 
 **Test.** `test_value_without_records_survives_an_edit_and_a_damaged_lineage` in `tests/cli/test_job_edits.py`;
-`test_merged_lineage_has_every_value_of_every_start` in `tests/cluster/test_revisions.py`.
+`test_merged_lineage_has_every_value_of_every_start` in `tests/cluster/control/commit/test_revisions.py`.
 
 **Cost.** A run whose lineage changed counts as not exported.

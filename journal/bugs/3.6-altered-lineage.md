@@ -12,6 +12,6 @@ without an intact copy is refused with exit code 4. A record of an earlier relea
 with the job file's, and hashed, when the run resumes. In a backup of an earlier release, nothing can show such damage.
 
 **Test.** `test_value_without_records_survives_an_edit_and_a_damaged_lineage` in `tests/cli/test_job_edits.py`;
-`test_voter_receives_a_file_in_parts_and_again_after_damage` in `tests/cluster/test_revisions.py`.
+`test_voter_receives_a_file_in_parts_and_again_after_damage` in `tests/cluster/control/commit/test_revisions.py`.
 
 **Cost.** A second copy of the lineage in the run directory.

@@ -10,7 +10,7 @@
 and readers no longer treat it as final.
 
 **Test.** `test_edit_after_an_overflow_ends_as_a_new_run_does` in `tests/faults/test_edits.py`;
-`test_edit_ends_an_overflow_and_an_export` in `tests/cluster/test_revisions.py`.
+`test_edit_ends_an_overflow_and_an_export` in `tests/cluster/control/commit/test_revisions.py`.
 
 **Cost.** A failed run's `saved_step` needs its voters, like a stopped run's. The directory of one coordinator reports
 `failed` without a step.

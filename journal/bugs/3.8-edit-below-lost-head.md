@@ -9,6 +9,6 @@ permanently.
 
 **Fix.** It is compared with `head_step`.
 
-**Test.** `test_edit_must_be_past_a_head_that_is_being_recomputed` in `tests/cluster/test_revisions.py`.
+**Test.** `test_edit_must_be_past_a_head_that_is_being_recomputed` in `tests/cluster/control/commit/test_revisions.py`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** `check_run_settings` builds the same `Schedule` before anything is written.
 
-**Test.** `test_coordinator_refuses_an_edit_that_the_workers_would_refuse` in `tests/cluster/test_revisions.py`.
+**Test.** `test_coordinator_refuses_an_edit_that_the_workers_would_refuse` in `tests/cluster/control/commit/test_revisions.py`.
 
 **Cost.** One more schedule at the start of a job with exclusions. Not timed.

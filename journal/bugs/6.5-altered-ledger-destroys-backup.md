@@ -10,6 +10,6 @@
 the ledger from a disk. A page's CRC replaces its hashing after the first check, and the check yields between pages. Old steps are deleted only after
 the new ledger was read back.
 
-**Test.** `test_an_altered_entry_in_memory_reaches_no_backup_and_no_reader` in `tests/cluster/test_last_backup.py`.
+**Test.** `test_an_altered_entry_in_memory_reaches_no_backup_and_no_reader` in `tests/cluster/coordinator/test_last_backup.py`.
 
 **Cost.** A term's first read of the whole ledger hashes every entry.

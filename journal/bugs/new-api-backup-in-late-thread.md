@@ -6,4 +6,4 @@
 
 **Fix.** It uses `ThreadExecutor`. The remaining standard executors run only in workers.
 
-**Test.** `tests/cluster/test_backup_revisions.py::test_a_thread_reads_a_backup_after_the_main_thread_has_returned`.
+**Test.** `tests/cluster/coordinator/test_backup_revisions.py::test_a_thread_reads_a_backup_after_the_main_thread_has_returned`.

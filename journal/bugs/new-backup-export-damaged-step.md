@@ -8,6 +8,6 @@
 
 **Fix.** Every reader does (2.4-damaged-step-reported-complete.md).
 
-**Test.** `test_the_status_of_a_backup_names_only_intact_steps` in `tests/cluster/test_backup_content.py`.
+**Test.** `test_the_status_of_a_backup_names_only_intact_steps` in `tests/cluster/coordinator/test_backup_content.py`.
 
 **Cost.** Readers of a backup read its newest step once more.

@@ -9,6 +9,6 @@
 **Fix.** It has one, and an altered manifest is skipped. In those of earlier releases, an archive whose index matches only its step or only its hash
 shows the same.
 
-**Test.** `test_an_altered_archive_step_in_a_manifest_loses_no_archive` in `tests/cluster/test_backup_content.py`.
+**Test.** `test_an_altered_archive_step_in_a_manifest_loses_no_archive` in `tests/cluster/coordinator/test_backup_content.py`.
 
 **Cost.** One more field, which earlier releases ignore.

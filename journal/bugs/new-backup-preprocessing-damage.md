@@ -9,6 +9,6 @@
 **Fix.** Each backup compares them by content, and fails if one that the job needs is absent. A resume takes the manifest and the dataset's bitmaps
 from the dataset if the backup's are damaged.
 
-**Test.** `test_damaged_preprocessing_files_are_replaced_from_the_dataset` in `tests/cluster/test_backups.py`.
+**Test.** `test_damaged_preprocessing_files_are_replaced_from_the_dataset` in `tests/cluster/coordinator/test_backups.py`.
 
 **Cost.** The leader hashes them once in each term.

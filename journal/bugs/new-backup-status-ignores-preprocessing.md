@@ -6,4 +6,4 @@
 
 **Fix.** It runs the leader's check of the preprocessing files too.
 
-**Test.** `tests/cluster/test_backup_revisions.py::test_the_status_of_a_backup_names_a_damaged_preprocessing_file`, which failed without the fix.
+**Test.** `tests/cluster/coordinator/test_backup_revisions.py::test_the_status_of_a_backup_names_a_damaged_preprocessing_file`, which failed without the fix.

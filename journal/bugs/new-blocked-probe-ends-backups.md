@@ -6,4 +6,4 @@
 
 **Fix.** That probe is replaced after a delay that doubles up to two minutes.
 
-**Test.** `tests/cluster/test_silent_backup_store.py::test_a_probe_that_stays_blocked_does_not_prevent_later_attempts`.
+**Test.** `tests/cluster/coordinator/test_silent_backup_store.py::test_a_probe_that_stays_blocked_does_not_prevent_later_attempts`.

@@ -7,4 +7,4 @@ It was a regression of [the cleanup](new-failed-backups-accumulate.md).
 
 **Fix.** After the newest manifest, a leader deletes only its own uploads, and only if it has not sent their manifest or that was refused. The others go once a later manifest exists.
 
-**Test.** `tests/cluster/test_backup_revisions.py::test_a_checkpoint_whose_manifest_may_still_arrive_is_kept`.
+**Test.** `tests/cluster/coordinator/test_backup_revisions.py::test_a_checkpoint_whose_manifest_may_still_arrive_is_kept`.

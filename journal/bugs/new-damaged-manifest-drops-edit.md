@@ -6,4 +6,4 @@
 
 **Fix.** The first manifest of an edit is written twice. Refusing every backup with a damaged newest manifest would have ended the documented fallback.
 
-**Test.** `tests/cluster/test_backup_revisions.py::test_one_damaged_manifest_drops_no_edit`, which failed without the fix.
+**Test.** `tests/cluster/coordinator/test_backup_revisions.py::test_one_damaged_manifest_drops_no_edit`, which failed without the fix.

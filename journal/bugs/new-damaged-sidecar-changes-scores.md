@@ -7,4 +7,4 @@
 **Fix.** Each has a checksum file, and a second copy that is named by its hash. A reader survives the damage of any one of the three, and otherwise exits with 4. `status` of a backup reports it.
 The hashes are not in the commit record, because two spellings of one dataset may serve one run. Runs of earlier releases get the files at their next start.
 
-**Test.** `tests/cluster/test_backup_revisions.py::test_a_damaged_sidecar_is_never_exported`.
+**Test.** `tests/cluster/coordinator/test_backup_revisions.py::test_a_damaged_sidecar_is_never_exported`.

@@ -10,6 +10,6 @@
 an export that read the manifest first began to recompute them. That test also showed one lost request ending a whole attempt, since boto3 had used up
 its retry quota in an outage, so each call is now repeated three times.
 
-**Test.** `test_a_denied_deletion_holds_up_no_archive` in `tests/cluster/test_backup_content.py`.
+**Test.** `test_a_denied_deletion_holds_up_no_archive` in `tests/cluster/coordinator/test_backup_content.py`.
 
 **Cost.** A manifest follows its step later, by the upload of the new archives.

@@ -6,4 +6,4 @@
 
 **Fix.** The record has `resumed_step`, at which a bundle must end. A backup advances with the run, so any prefix still passes for it.
 
-**Test.** `tests/cluster/test_revisions.py::test_edited_run_accepts_only_the_bundle_that_it_began_from`, which failed without the fix.
+**Test.** `tests/cluster/control/commit/test_revisions.py::test_edited_run_accepts_only_the_bundle_that_it_began_from`, which failed without the fix.

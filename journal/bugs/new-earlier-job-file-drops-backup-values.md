@@ -6,4 +6,4 @@
 
 **Fix.** Each backup compares the newest intact manifest's lineage with the run's. `train` also compares the job file's values at its start.
 
-**Test.** `tests/cluster/test_backup_revisions.py::test_a_run_without_an_excluded_value_does_not_replace_the_backup`, which failed without the fix.
+**Test.** `tests/cluster/coordinator/test_backup_revisions.py::test_a_run_without_an_excluded_value_does_not_replace_the_backup`, which failed without the fix.

@@ -7,4 +7,4 @@
 **Fix.** The first attempt of a term, and each one after a failure, begins by deleting the earlier checkpoints that no manifest names and that are no archives.
 The test of that fix found that a paused job still uploaded its one step again for each retry. An intact upload is now used again.
 
-**Test.** `tests/cluster/test_backup_revisions.py::test_refused_backups_leave_at_most_one_checkpoint`, and the test after it.
+**Test.** `tests/cluster/coordinator/test_backup_revisions.py::test_refused_backups_leave_at_most_one_checkpoint`, and the test after it.

@@ -6,4 +6,4 @@
 
 **Fix.** The hashes of packed exclusions are cached by content, and those of the given job are computed before the first election. A mismatch is confirmed without the cache. It costs one such pass at each start.
 
-**Test.** `tests/cluster/test_revisions.py::test_a_term_hashes_no_packed_exclusion`, which failed without the fix.
+**Test.** `tests/cluster/control/commit/test_revisions.py::test_a_term_hashes_no_packed_exclusion`, which failed without the fix.

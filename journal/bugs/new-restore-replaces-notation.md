@@ -18,6 +18,6 @@ A coordinator that had the run keeps its own, since another run may have written
 The independent test of the adoption found its reverse: if another run on the same rows in another notation wrote to that backup, a new coordinator adopts the wrong files.
 That needs more steps than the case that the adoption fixed, so it stays.
 
-**Test.** tests/audit/test_resumed_sidecars.py, with a strict xfail for each open case.
+**Test.** tests/audit/test_package_hash.py, with a strict xfail for each open case.
 
 **Cost.** Preparing the same rows in another notation no longer changes an existing run.

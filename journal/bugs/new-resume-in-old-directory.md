@@ -8,6 +8,6 @@
 
 **Fix.** Every save adds them (2.12-resume-publishes-old-step.md).
 
-**Test.** `test_an_outdated_run_directory_gets_the_archives_of_its_backup` in `tests/cluster/test_backups.py`.
+**Test.** `test_an_outdated_run_directory_gets_the_archives_of_its_backup` in `tests/cluster/coordinator/test_backups.py`.
 
 **Cost.** None.

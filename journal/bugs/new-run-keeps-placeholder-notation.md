@@ -10,7 +10,7 @@
 if the dataset has the source files of the run's lineage. Without that condition, the same test found that a source with another decimal mark counted as damage.
 Replacing every copy without a checksum would bring new-restore-replaces-notation.md back for released backups.
 
-**Test.** The two tests of an empty notation and of one without a checksum in tests/audit/test_resumed_sidecars.py.
+**Test.** The two tests of an empty notation and of one without a checksum in tests/audit/test_package_hash.py.
 
 **Still open.** The independent test of this fix found that a validly empty notation, which commit 38c67b3 wrote for plain integers, yields too. It has the bytes of the
 placeholder for a missing file. `test_a_run_keeps_a_validly_empty_notation` is an expected failure.

@@ -6,4 +6,4 @@
 
 **Fix.** While an attempt runs, the leader reads the marker's metadata every failure timeout. If that gets no answer for 15 s, the attempt has failed. The same covers a mount that hangs.
 
-**Test.** `tests/cluster/test_silent_backup_store.py`.
+**Test.** `tests/cluster/coordinator/test_silent_backup_store.py`.

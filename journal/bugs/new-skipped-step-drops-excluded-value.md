@@ -6,4 +6,4 @@
 
 **Fix.** The hashes of those two files are compared as well.
 
-**Test.** `tests/cluster/test_backup_revisions.py::test_a_skipped_step_drops_no_excluded_value_without_a_record`.
+**Test.** `tests/cluster/coordinator/test_backup_revisions.py::test_a_skipped_step_drops_no_excluded_value_without_a_record`.

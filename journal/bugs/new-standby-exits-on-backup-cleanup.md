@@ -6,4 +6,4 @@
 
 **Fix.** The coordinator starts as in an outage of the store, and checks the path before its first backup.
 
-**Test.** `tests/cluster/test_backup_content.py::test_a_deletion_by_the_leader_does_not_prevent_a_start`.
+**Test.** `tests/cluster/coordinator/test_backup_content.py::test_a_deletion_by_the_leader_does_not_prevent_a_start`.

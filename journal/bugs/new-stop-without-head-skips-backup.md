@@ -7,4 +7,4 @@
 **Fix.** After a stop request, such a term compares the backup by content with the newest record that its store or any connected machine has. If the backup lacks that record,
 it waits one failure timeout for the machines, and the exit code is 5. A complete backup still gives 0, so restarting the coordinator of an ended job and terminating it is no error.
 
-**Test.** `tests/cluster/test_backup_revisions.py::test_a_stop_without_the_machines_succeeds_only_with_a_complete_backup`.
+**Test.** `tests/cluster/coordinator/test_backup_revisions.py::test_a_stop_without_the_machines_succeeds_only_with_a_complete_backup`.

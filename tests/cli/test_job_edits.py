@@ -50,7 +50,7 @@ def test_value_without_records_survives_an_edit_and_a_damaged_lineage(tmp_path):
     train_job(write_customer_job(job, "C7", "C100"), run, "--until-step", 8, "--backup", backup)
     assert count_next_exclusions(tmp_path, backup, "from-backup") == 20
     assert "customer" in train_job(write_customer_job(job, "C7"), run, exit_code=2)["reason"]
-    for path in (*run.glob("coordinator/preprocessing/*"), *backup.glob("preprocessing/*")):
+    for path in (*run.glob("coordinator/preprocessing/*"), *backup.glob("preprocessing*/*")):
         if b'"digests"' in (content := path.read_bytes()):
             path.write_bytes(content.replace(b'"customer"', b'"bustomer"'))
     assert count_next_exclusions(tmp_path, run, "from-machines") == 20

@@ -27,13 +27,13 @@ def test_list_of_keys_reaches_the_bundle_through_the_voters_and_a_backup(tmp_pat
     keys = ["C7", *(f"C{1000 + index}" for index in range(PART_BYTES // 15))]
     (tmp_path / "erased.txt").write_text("\n".join(keys))
     options = "--key", "customer", "--exclude-file", f"customer={tmp_path}/erased.txt"
-    prepare_customers(tmp_path, "dataset", 100, "--label", "default", *options, "--reader-version", 5)
+    prepare_customers(tmp_path, "dataset", 100, "--label", "default", *options)
     job, (path,) = write_customer_job(tmp_path / "job.toml"), tmp_path.glob("*/exclusions-*.bin")
     assert len(expected := path.read_bytes()) > PART_BYTES
-    train_job(job, tmp_path / "run", "--until-step", 6, "--backup", tmp_path / "first")
+    train_job(job, tmp_path / "run", "--until-step", 6)
     shutil.rmtree(tmp_path / "run/coordinator")
     (tmp_path / "erased.txt").write_text("C7")  # the same records, and so the same dataset hash
-    prepare_customers(tmp_path, "dataset", 100, "--label", "default", *options, "--reader-version", 5)
+    prepare_customers(tmp_path, "dataset", 100, "--label", "default", *options)
     assert not path.exists()
     train_job(job, tmp_path / "run", "--backup", tmp_path / "backup")
     api.export(tmp_path / "backup", bundle := tmp_path / "bundle")

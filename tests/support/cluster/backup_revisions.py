@@ -1,4 +1,4 @@
-"""Helpers that cluster/test_backup_revisions.py shares with other tests."""
+"""Helpers that cluster/coordinator/test_backup_revisions.py shares with other tests."""
 
 from tests.support.backups import write_revision
 from tests.support.commands import (
