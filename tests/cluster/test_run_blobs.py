@@ -2,6 +2,7 @@
 
 import os
 import shutil
+from contextlib import ExitStack
 
 import pytest
 
@@ -15,6 +16,8 @@ from exactring.storage.blob_store import PART_BYTES
 from exactring.storage.directories.history_reader import HistoryReader
 from tests.support.backups import flip_bit, train_job
 from tests.support.cli.job_edits import count_next_exclusions, prepare_customers, write_customer_job
+from tests.support.commands import start_coordinator, start_machine, wait_for_status
+from tests.support.waiting import wait_until
 
 pytestmark = pytest.mark.slow
 
@@ -29,7 +32,8 @@ def test_list_of_keys_reaches_the_bundle_through_the_voters_and_a_backup(tmp_pat
     options = "--key", "customer", "--exclude-file", f"customer={tmp_path}/erased.txt"
     prepare_customers(tmp_path, "dataset", 100, "--label", "default", *options)
     job, (path,) = write_customer_job(tmp_path / "job.toml"), tmp_path.glob("*/exclusions-*.bin")
-    assert len(expected := path.read_bytes()) > PART_BYTES
+    expected = path.read_bytes()
+    assert len(expected) > PART_BYTES
     train_job(job, tmp_path / "run", "--until-step", 6)
     shutil.rmtree(tmp_path / "run/coordinator")
     (tmp_path / "erased.txt").write_text("C7")  # the same records, and so the same dataset hash
@@ -37,7 +41,8 @@ def test_list_of_keys_reaches_the_bundle_through_the_voters_and_a_backup(tmp_pat
     assert not path.exists()
     train_job(job, tmp_path / "run", "--backup", tmp_path / "backup")
     api.export(tmp_path / "backup", bundle := tmp_path / "bundle")
-    assert (copy := bundle / "preprocessing" / path.name).read_bytes() == expected
+    copy = bundle / "preprocessing" / path.name
+    assert copy.read_bytes() == expected
     for damage in flip_bit, os.unlink:
         damage(copy)
         write_checksums(bundle)
@@ -47,11 +52,20 @@ def test_list_of_keys_reaches_the_bundle_through_the_voters_and_a_backup(tmp_pat
 
 def test_machine_without_a_vote_has_the_small_blobs(tmp_path):
     prepare_customers(tmp_path, "dataset", 100)
-    train_job(write_customer_job(tmp_path / "job.toml", "C7"), tmp_path / "run", "--workers", 6)
-    record, directories = read_record(tmp_path / "run"), list(tmp_path.glob("run/machines/*"))
-    assert len(record.members) < len(directories)
-    for directory in directories:
-        assert set(HistoryReader(directory).blobs.list_intact_hashes()) == set(record.file_hashes)
+    job, directories = (
+        write_customer_job(tmp_path / "job.toml", "C7"),
+        [tmp_path / name for name in "abcdefghij"],
+    )
+    with ExitStack() as stack:
+        _, url = start_coordinator(stack, job, tmp_path / "run", "--min-workers", 10)
+        for directory in directories:
+            start_machine(stack, url, directory)
+        wait_for_status(url, lambda status: status.state == "finished")
+        record = read_record(url)
+        assert len(record.members) < len(directories) and len(record.file_hashes) == 5
+        for reader in map(HistoryReader, directories):
+            wait_until(reader.read_published_record)
+            assert set(reader.blobs.list_intact_hashes()) == set(record.file_hashes)
 
 
 def test_blobs_of_a_replaced_revision_are_deleted_everywhere(tmp_path):
@@ -61,7 +75,7 @@ def test_blobs_of_a_replaced_revision_are_deleted_everywhere(tmp_path):
     blob_hash = read_record(run).lineage_hash
     for path in backup.glob("preprocessing*/*"):
         os.utime(path, (0, path.stat().st_mtime - MANIFEST_TIMEOUT_S))
-    train_job(write_customer_job(job, "C7", "C8"), run, "--backup", backup, "--until-step", 5)
+    train_job(write_customer_job(job, "C7", "C100"), run, "--backup", backup, "--until-step", 5)
     assert not any(run.rglob(blob_hash))
     assert blob_hash in {item.record.lineage_hash for item in BackupStore(backup).read_manifests()}
     assert len(list(backup.rglob(blob_hash))) == 2

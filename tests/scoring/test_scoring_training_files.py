@@ -70,7 +70,9 @@ def test_partition_that_was_excluded_by_index_is_scored_alone(tmp_path):
 def test_excluded_partition_of_a_released_bundle_is_scored_alone(tmp_path):
     for index, name in enumerate(["Acme", "Birch", "Cedar"]):
         write_rows(tmp_path / "in" / f"servicer={name}" / "a.csv", build_rows(index))
-    bundle = build_bundle(tmp_path, tmp_path / "in", keys=["id"], excluded_rows=[(80, 120)])
+    bundle = build_bundle(
+        tmp_path, tmp_path / "in", keys=["id"], excluded_rows=[(80, 120)], format_version=3
+    )
     convert_to_format_1(bundle)
     edit_lineage(bundle, lambda item: [x.pop("cell_hashes") for x in item["dataset"]["sources"]])
     assert len(api.predict(bundle, tmp_path / "in" / "servicer=Cedar")) == 40

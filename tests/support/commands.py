@@ -92,7 +92,8 @@ def is_alive(pid):
 
 
 def start_coordinator(stack, job, run_directory, *options):
-    arguments = ["coordinator", job, "--run-dir", run_directory, "--listen", "127.0.0.1:0"]
+    arguments = ["coordinator", job, "--run-dir", run_directory]
+    arguments += [] if "--listen" in options else ["--listen", "127.0.0.1:0"]
     process = stack.enter_context(start_command(*arguments, "--json", *options))
     wait_until(lambda: read_cluster_info(run_directory) or process.poll() is not None)
     return process, read_cluster_info(run_directory).url

@@ -12,12 +12,11 @@ import msgspec
 from exactring.datasets.bundle_files import BundleFiles, is_bundle
 from exactring.datasets.manifest import (
     INDEX_NAME,
-    MANIFEST_NAME,
     Preprocessing,
     ValueRules,
     read_manifest,
 )
-from exactring.datasets.package import SIDECAR_NAMES
+from exactring.datasets.package import read_bundle_package
 from exactring.datasets.stored_exclusions import (
     EXCLUSIONS_NAME,
     read_bundle_lineage,
@@ -53,10 +52,8 @@ class ParentFiles:
         self.is_in_bundle = has_subdirectory or (
             directory.name == _BUNDLE_SUBDIRECTORY and is_bundle(directory.parent)
         )
-        if self.is_in_bundle:  # the manifest has the hashes of the vocabularies
-            files = BundleFiles(self.directory.parent)
-            for name in (MANIFEST_NAME, *SIDECAR_NAMES):
-                files.read_optional_file(f"{self.directory.name}/{name}")
+        if self.is_in_bundle:
+            read_bundle_package(BundleFiles(self.directory.parent))
         self.manifest = read_manifest(self.directory)
         required_name = INDEX_NAME if self.manifest.format_version == 1 else LINEAGE_NAME
         paths = directory / required_name, directory / EXCLUSIONS_NAME
