@@ -24,6 +24,6 @@ three properties has to go, and the options were:
 The script removes the only exclusion and passes only the chain hash, so it still exits with 1.
 
 **Test:** `tests/audit/test_pending_exclusions.py`; seen to fail without the fix.
-`test_chain_hash_covers_an_exclusion_after_the_last_step` is the removal, and is expected to fail.
+For the removal, `verify` reports `unconfirmed_from_step` (../package-hash.md).
 
 **Cost:** An honest unfinished bundle with a later exclusion needs the job hash or the bundle hash too.

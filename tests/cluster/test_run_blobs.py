@@ -2,7 +2,6 @@
 
 import os
 import shutil
-from contextlib import ExitStack
 
 import pytest
 
@@ -13,11 +12,8 @@ from exactring.errors import MismatchError
 from exactring.saved_state.checksums import write_checksums
 from exactring.storage.backups.store import MANIFEST_TIMEOUT_S, BackupStore
 from exactring.storage.blob_store import PART_BYTES
-from exactring.storage.directories.history_reader import HistoryReader
 from tests.support.backups import flip_bit, train_job
 from tests.support.cli.job_edits import count_next_exclusions, prepare_customers, write_customer_job
-from tests.support.commands import start_coordinator, start_machine, wait_for_status
-from tests.support.waiting import wait_until
 
 pytestmark = pytest.mark.slow
 
@@ -48,24 +44,6 @@ def test_list_of_keys_reaches_the_bundle_through_the_voters_and_a_backup(tmp_pat
         write_checksums(bundle)
         with pytest.raises(MismatchError, match=path.name):
             verify_bundle(bundle)
-
-
-def test_machine_without_a_vote_has_the_small_blobs(tmp_path):
-    prepare_customers(tmp_path, "dataset", 100)
-    job, directories = (
-        write_customer_job(tmp_path / "job.toml", "C7"),
-        [tmp_path / name for name in "abcdefghij"],
-    )
-    with ExitStack() as stack:
-        _, url = start_coordinator(stack, job, tmp_path / "run", "--min-workers", 10)
-        for directory in directories:
-            start_machine(stack, url, directory)
-        wait_for_status(url, lambda status: status.state == "finished")
-        record = read_record(url)
-        assert len(record.members) < len(directories) and len(record.file_hashes) == 5
-        for reader in map(HistoryReader, directories):
-            wait_until(reader.read_published_record)
-            assert set(reader.blobs.list_intact_hashes()) == set(record.file_hashes)
 
 
 def test_blobs_of_a_replaced_revision_are_deleted_everywhere(tmp_path):

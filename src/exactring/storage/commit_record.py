@@ -114,7 +114,7 @@ class CommitRecord(Struct, frozen=True, kw_only=True):
     job_hashes: Annotated[
         tuple[Hash, ...], Meta(min_length=1)
     ]  # every revision, the current one last
-    # Blobs. Every voter stores those of list_revision_blobs.
+    # Blobs. The voters store those of list_revision_blobs.
     lineage_hash: Hash | None = None  # None in the records of earlier releases
     values_hash: Hash = EMPTY_HASH  # of the job file's exclusions by value
     exclusion_hashes: tuple[Hash, ...] = ()  # of the lists of keys that the lineage names

@@ -9,6 +9,26 @@ from exactring.cluster.control.roster import Machine, Roster
 from exactring.storage.blob_store import PART_BYTES
 from exactring.storage.commit_record import History, MachineId, list_revision_blobs
 
+# A list of keys can have gigabytes, and publication waits for its transfer.
+LIST_COPY_COUNT = 3
+
+
+def list_required_blobs(voter: MachineId, history: History, roster: Roster) -> list[str]:
+    """Return the blobs that voter must have before it stores the record of history."""
+    record, hashes = history.record, list_revision_blobs(history.record, history.job)
+
+    def get_rank(member: MachineId) -> tuple[bool, bool, MachineId]:
+        state = machine.state if (machine := roster.find_machine(member)) else None
+        has_lists = state is not None and set(record.exclusion_hashes) <= set(state.file_hashes)
+        return not has_lists, state is None, member
+
+    if (
+        not record.exclusion_hashes
+        or voter in sorted(record.members, key=get_rank)[:LIST_COPY_COUNT]
+    ):
+        return hashes
+    return [item for item in hashes if item not in record.exclusion_hashes]
+
 
 def build_store_request(
     state: protocol.MachineState, hashes: Iterable[str]

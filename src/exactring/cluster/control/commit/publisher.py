@@ -13,7 +13,7 @@ from exactring.cluster.consensus.quorum import (
     find_missing_writers,
     list_predecessors,
 )
-from exactring.cluster.control.commit.blob_transfer import build_store_request
+from exactring.cluster.control.commit.blob_transfer import build_store_request, list_required_blobs
 from exactring.cluster.control.commit.discovery import Head
 from exactring.cluster.control.commit.proposal_stall import ProposalStall
 from exactring.cluster.control.commit.voters import SlowVoters, choose_voters, list_zone_members
@@ -35,7 +35,6 @@ from exactring.storage.commit_record import (
     MachineId,
     Membership,
     find_first_missing_step,
-    list_revision_blobs,
 )
 from exactring.storage.ledger.entry import LedgerEntry
 
@@ -299,7 +298,7 @@ class Publisher:
             request = protocol.MarkPublished(self.published.record.order, self._frees_checkpoints)
             self._roster.request(machine, request)
         elif proposal and not _has_stored(machine, proposal.record):
-            hashes = list_revision_blobs(proposal.record, proposal.job)
+            hashes = list_required_blobs(machine.id, proposal, self._roster)
             if file_request := build_store_request(state, hashes):
                 self._roster.request(machine, file_request)
                 return
