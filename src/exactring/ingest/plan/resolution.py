@@ -14,6 +14,7 @@ from pathlib import Path
 
 import msgspec
 import numpy as np
+import pyarrow as pa
 from msgspec.structs import replace
 
 from exactring.engines.engine import Engine, map_chunks
@@ -187,7 +188,7 @@ def _list_hidden_names(source: ReadEvidence, total: NotationEvidence) -> frozens
 
 
 def _survey_selection(plan: ReadPlan, index: int, select_rows: SelectRows) -> NotationEvidence:
-    """Return the evidence of the compared cells whose rows are excluded in only one notation."""
+    """Return the evidence of the compared cells on which the exclusion of their row depends."""
     evidence, names = NotationEvidence(), sorted(plan.roles.compared)
     assumed = [
         SourceNotation(
@@ -202,9 +203,13 @@ def _survey_selection(plan: ReadPlan, index: int, select_rows: SelectRows) -> No
             select_rows(dataclasses.replace(chunk, notation=PlannedNotation(plan, item)))
             for item in assumed
         )
-        cells = dataclasses.replace(chunk, table=chunk.table.select(names))
-        cells = cells.take_rows(np.flatnonzero(first != second))
-        evidence = evidence.add_later(gather_notation_evidence(plan, cells))
+        for name in names:
+            nulls = pa.nulls(chunk.row_count, pa.string())
+            emptied = chunk.table.drop_columns(name).append_column(name, nulls)
+            is_otherwise_included = select_rows(dataclasses.replace(chunk, table=emptied))
+            rows = np.flatnonzero((first != second) | (~first & is_otherwise_included))
+            cells = dataclasses.replace(chunk, table=chunk.table.select([name]), rows=rows)
+            evidence = evidence.add_later(gather_notation_evidence(plan, cells))
     return evidence
 
 
