@@ -84,7 +84,7 @@ def draft_plan(
         roles=roles,
         text_typed_names=frozenset().union(*(item.text_typed_names for item in layouts.values())),
     )
-    return guess_notations(assign_kinds(plan, sample_columns(plan, None)), None)
+    return guess_notations(assign_kinds(plan, sample_columns(plan, None, engine)), None)
 
 
 def guess_notations(plan: ReadPlan, select_rows: SelectRows | None) -> ReadPlan:

@@ -82,17 +82,23 @@ def list_uncertain_names(plan: ReadPlan, parts: Iterable[Mapping[str, KindProfil
 
     parts are results of count_key_classes, which together received each key once.
     """
+    totals = merge_profiles(parts)
+    profiles = _import_profiles(plan, totals)
+    names = totals.keys() & list_provisional_names(plan)
+    return sorted(name for name in names if profiles.infer_kind(name) != "text")
+
+
+def merge_profiles(parts: Iterable[Mapping[str, KindProfile]]) -> dict[str, KindProfile]:
+    """Add the profiles of disjoint sets of values."""
     totals: dict[str, KindProfile] = {}
     for part in parts:
         for name, added in part.items():
             total = totals.get(name, KindProfile({}, {}))
             totals[name] = KindProfile(
-                Counter(total.counts) + Counter(added.counts),
-                Counter(total.units) + Counter(added.units),
+                dict(Counter(total.counts) + Counter(added.counts)),
+                dict(Counter(total.units) + Counter(added.units)),
             )
-    profiles = _import_profiles(plan, totals)
-    names = totals.keys() & list_provisional_names(plan)
-    return sorted(name for name in names if profiles.infer_kind(name) != "text")
+    return totals
 
 
 def report_inferences(plan: ReadPlan, warn: Warn) -> None:

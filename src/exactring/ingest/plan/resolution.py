@@ -7,18 +7,19 @@ plan is a fixed point: the rows that it includes show the kinds and the notation
 import contextlib
 import dataclasses
 import functools
-import hashlib
 from collections import defaultdict
 from collections.abc import Collection, Iterator, Sequence
 from pathlib import Path
 
-import msgspec
 import numpy as np
 import pyarrow as pa
 from msgspec.structs import replace
 
 from exactring.engines.engine import Engine, map_chunks
+from exactring.engines.serialization import hash_value
+from exactring.engines.task_runner import TaskRunner
 from exactring.errors import InputError
+from exactring.ingest.dataset_output import is_io_error
 from exactring.ingest.plan.draft import guess_notations
 from exactring.ingest.plan.evidence import (
     INDEX_SUM_MODULUS,
@@ -34,10 +35,11 @@ from exactring.ingest.plan.notation_evidence import (
     list_evidence_names,
 )
 from exactring.ingest.plan.read_plan import PlannedNotation, ReadPlan, SourceNotation, Split
-from exactring.ingest.plan.sampling import sample_columns, survey_columns
+from exactring.ingest.plan.sampling import sample_columns
 from exactring.ingest.plan.schema import build_schema
 from exactring.ingest.plan.split_reader import SelectRows, read_included_rows
 from exactring.ingest.plan.splitting import assign_first_indices
+from exactring.ingest.plan.surveys import survey_columns
 from exactring.ingest.values.notation import NumberFormat
 from exactring.ingest.values.number_shapes import INTEGER, UNAMBIGUOUS_MARK
 
@@ -50,40 +52,73 @@ def resolve_plan(
     evidence: Sequence[ReadEvidence | None],
     failed_names: Collection[str],
     select_rows: SelectRows | None,
-    engine: Engine,
-    work_directory: Path,
+    runner: TaskRunner,
+    spill_directory: Path,
 ) -> ReadPlan:
     """Return the plan for the next scans, which equals plan once that is final.
 
     evidence has an item for each split, or None if its scan stopped early. failed_names are the
     columns whose values contradict their kind.
     """
-    evidence_hash = hashlib.sha256(msgspec.msgpack.encode(evidence, order="sorted")).hexdigest()
+    evidence_hash = hash_value(evidence)
     code_names = (name for item in evidence if item for name in item.code_names)
     doubtful_names = {*failed_names, *code_names} & list_provisional_names(plan)
     if evidence_hash == plan.evidence_hash and not doubtful_names:
         return plan
     select_rows = select_rows if plan.has_exclusions else None
     absent = [(plan, index, select_rows) for index, item in enumerate(evidence) if item is None]
-    surveys = iter(list(engine.map_tasks(_survey_split, absent)))
+    surveys = iter(list(runner.engine.map_tasks(_survey_split, absent)))
     complete = [item or next(surveys) for item in evidence]
     revised = replace(plan, splits=assign_first_indices(_recount_splits(plan, complete)))
-    revised = _revise_kinds(revised, complete, doubtful_names, select_rows, engine, work_directory)
-    if _are_kinds_alike(plan, revised):
-        revised = _revise_notations(revised, complete, select_rows, engine)
-        is_stale = [_is_stale(plan, revised, index, item) for index, item in enumerate(complete)]
+    revised = _resample_columns(revised, complete, select_rows, runner.engine)
+    result = _apply_evidence(plan, revised, complete, select_rows, runner.engine)
+    # A cell that failed in a wrong notation, or in a wrongly included row, contradicts no kind.
+    if doubtful_names and _has_same_readings(plan, result):
+        is_refused = any(item.has_invalid_cells for item in complete)
+        with _skip_unreadable_lines() if is_refused else contextlib.nullcontext():
+            surveyed = survey_columns(revised, doubtful_names, select_rows, runner, spill_directory)
+            revised = assign_kinds(revised, revised.samples | surveyed)
+        result = _apply_evidence(plan, revised, complete, select_rows, runner.engine)
+    return replace(
+        result, evidence_hash=evidence_hash if _has_same_readings(plan, result) else None
+    )
+
+
+def _apply_evidence(
+    scanned: ReadPlan,
+    plan: ReadPlan,
+    evidence: Sequence[ReadEvidence],
+    select_rows: SelectRows | None,
+    engine: Engine,
+) -> ReadPlan:
+    """Return plan with its notations, and with a new revision of each split that they change."""
+    if _are_kinds_alike(scanned, plan):
+        plan = _revise_notations(plan, evidence, select_rows, engine)
+        is_stale = [_is_stale(scanned, plan, index, item) for index, item in enumerate(evidence)]
     else:  # the evidence of a column depends on its kind
-        revised, is_stale = guess_notations(revised, select_rows), [True] * len(complete)
-    pairs = zip(revised.splits, is_stale, strict=True)
-    revised = replace(revised, splits=tuple(replace(x, revision=x.revision + y) for x, y in pairs))
-    if max(x.revision for x in revised.splits) > _MAX_NOTATION_REVISION_COUNT + len(plan.samples):
+        plan, is_stale = guess_notations(plan, select_rows), [True] * len(evidence)
+    pairs = zip(plan.splits, is_stale, strict=True)
+    splits = tuple(replace(split, revision=split.revision + step) for split, step in pairs)
+    if max(split.revision for split in splits) > _MAX_NOTATION_REVISION_COUNT + len(plan.samples):
         raise InputError(
             f"the exclusions on the columns {sorted(plan.roles.compared)} select other rows in "
             "each notation that the remaining rows show; pass --decimal-mark or --date-format"
         )
-    indices = range(len(complete))
-    is_confirmed = all(plan.get_split_reading(i) == revised.get_split_reading(i) for i in indices)
-    return replace(revised, evidence_hash=evidence_hash if is_confirmed else None)
+    return replace(plan, splits=splits)
+
+
+def _has_same_readings(old: ReadPlan, new: ReadPlan) -> bool:
+    return all(old.get_split_reading(i) == new.get_split_reading(i) for i in range(len(old.splits)))
+
+
+@contextlib.contextmanager
+def _skip_unreadable_lines() -> Iterator[None]:
+    """A scan reports such a line, after the invalid cells above it."""
+    try:
+        yield
+    except InputError as error:
+        if is_io_error(error):
+            raise
 
 
 def _survey_split(plan: ReadPlan, index: int, select_rows: SelectRows | None) -> ReadEvidence:
@@ -91,7 +126,7 @@ def _survey_split(plan: ReadPlan, index: int, select_rows: SelectRows | None) ->
     evidence = ReadEvidence(has_invalid_cells=True)
     names = list_evidence_names(plan) & plan.text_typed_names
     chunks = read_included_rows(plan, index, names, select_rows)
-    with contextlib.suppress(InputError):  # a scan reports it, after the invalid cells above it
+    with _skip_unreadable_lines():
         for item in map_chunks(lambda chunk: gather_evidence(plan, chunk, None), chunks):
             evidence = merge_evidence(evidence, item)
     return evidence
@@ -108,27 +143,16 @@ def _recount_splits(plan: ReadPlan, evidence: Sequence[ReadEvidence]) -> Iterato
             states[split.source_index] = item.summary_state or state
 
 
-def _revise_kinds(
-    plan: ReadPlan,
-    evidence: Sequence[ReadEvidence],
-    doubtful_names: set[str],
-    select_rows: SelectRows | None,
-    engine: Engine,
-    work_directory: Path,
+def _resample_columns(
+    plan: ReadPlan, evidence: Sequence[ReadEvidence], select_rows: SelectRows | None, engine: Engine
 ) -> ReadPlan:
+    """Forget what the samples have of rows that are now excluded."""
     index_sum = sum(item.excluded_index_sum for item in evidence) % INDEX_SUM_MODULUS
     totals = sum(item.excluded_count for item in evidence), index_sum
-    if select_rows is not None and totals != plan.exclusion_totals:
-        doubtful_names |= {name for name, item in plan.samples.items() if item.is_complete}
-        plan = replace(plan, samples=sample_columns(plan, select_rows), exclusion_totals=totals)
-    samples = plan.samples
-    if doubtful_names:
-        has_failed = any(item.has_invalid_cells for item in evidence)
-        with contextlib.suppress(*[InputError] * has_failed):  # as in _survey_split
-            arguments = plan, doubtful_names, select_rows, work_directory
-            (surveyed,) = engine.map_tasks(survey_columns, [arguments])
-            samples = samples | surveyed
-    return assign_kinds(plan, samples)
+    if select_rows is None or totals == plan.exclusion_totals:
+        return plan
+    samples = sample_columns(plan, select_rows, engine)
+    return assign_kinds(replace(plan, exclusion_totals=totals, currencies={}), samples)
 
 
 def _are_kinds_alike(old: ReadPlan, new: ReadPlan) -> bool:

@@ -1,19 +1,14 @@
-"""The distinct values from which the kind of a column follows: its first ones, or all."""
+"""The first values of each column, from which its provisional kind follows."""
 
 import contextlib
-import itertools
 import math
 from collections.abc import Collection, Iterator
-from pathlib import Path
 
 import numpy as np
-from msgspec.structs import replace
 
-from exactring.engines.engine import map_chunks
+from exactring.engines.engine import Engine
 from exactring.errors import InputError
-from exactring.ingest.features import FeatureParser
 from exactring.ingest.fit.inference import KindProfiles
-from exactring.ingest.fit.vocabularies.key_counts import KeyCounter
 from exactring.ingest.plan.read_plan import ColumnSample, KindProfile, ReadPlan
 from exactring.ingest.plan.split_reader import SelectRows, read_included_rows
 from exactring.ingest.sources.arrow_types import has_text_type
@@ -43,39 +38,38 @@ class _FirstValues:
             spellings = column.cells.filter(texts.is_null()).to_pylist()
             self.missing_spellings.update((text or "").strip() for text in spellings)
 
-    def add_first_value(self, column: Column) -> None:
-        texts, codes = encode_texts(column)
-        first_code = codes[convert_to_numpy(texts.is_valid())[codes]][:1]
-        self.texts.update(texts.take(first_code).to_pylist())
-
 
 def iterate_included_rows(
     plan: ReadPlan, names: Collection[str], select_rows: SelectRows | None
 ) -> Iterator[Chunk]:
-    """Yield the chunks of all splits. A split has the columns that names has at its start."""
     for index in range(len(plan.splits)):
         yield from read_included_rows(plan, index, names, select_rows)
 
 
-def sample_columns(plan: ReadPlan, select_rows: SelectRows | None) -> dict[str, ColumnSample]:
+def sample_columns(
+    plan: ReadPlan, select_rows: SelectRows | None, engine: Engine
+) -> dict[str, ColumnSample]:
     """Sample the first included rows. Without select_rows, excluded rows are among them."""
     roles, rules = plan.roles, get_text_rules(plan.rules)
     names = sorted(roles.inferred | roles.numeric | roles.keys | roles.compared)
-    values, unfinished_names = {name: _FirstValues() for name in names}, set(names)
-    may_be_invalid, row_count, has_rows = plan.has_exclusions and select_rows is None, 0, False
-    for chunk in iterate_included_rows(plan, unfinished_names, select_rows):
+    values, row_count, has_rows = {name: _FirstValues() for name in names}, 0, False
+    for chunk in iterate_included_rows(plan, names, select_rows):
         head = chunk.take_rows(np.arange(min(chunk.row_count, INFERENCE_ROW_COUNT - row_count)))
         row_count, has_rows = row_count + head.row_count, True
-        for name in sorted(unfinished_names):
-            with contextlib.suppress(*[CellError] * may_be_invalid):
-                if head.row_count > 0:
-                    values[name].add_head(head.get_column(name, rules))
-                if not values[name].texts and chunk.row_count > head.row_count:
-                    values[name].add_first_value(chunk.get_column(name, rules))
+        for name in names if head.row_count else ():
+            with _suppress_excluded_errors(plan, select_rows):
+                values[name].add_head(head.get_column(name, rules))
         if row_count == INFERENCE_ROW_COUNT:
-            unfinished_names -= {name for name in names if values[name].texts}
-            if not unfinished_names:
-                break
+            break
+    # The count of splits doubles, so a column with an early value costs few of them.
+    start = 0 if row_count == INFERENCE_ROW_COUNT else len(plan.splits)
+    while start < len(plan.splits) and (empty := [x for x in names if not values[x].texts]):
+        indices = range(start, start := min(len(plan.splits), 2 * start + 1))
+        for found in engine.map_tasks(
+            _find_first_values, [(plan, i, empty, select_rows) for i in indices]
+        ):
+            for name, text in found.items():
+                values[name].texts = values[name].texts or {text}
     if row_count == 0:
         raise InputError(
             "the exclusions cover every record" if has_rows else "the input has no rows"
@@ -98,23 +92,25 @@ def sample_columns(plan: ReadPlan, select_rows: SelectRows | None) -> dict[str, 
     }
 
 
-def survey_columns(
-    plan: ReadPlan, names: Collection[str], select_rows: SelectRows | None, directory: Path
-) -> dict[str, ColumnSample]:
-    """Return the samples of names with the distinct values of all included rows."""
-    profiles = KindProfiles(sorted(names), rules := get_text_rules(plan.rules))
-    parser = FeatureParser({}, profiles.names, rules)
-    directory.mkdir(parents=True, exist_ok=True)
-    with contextlib.closing(KeyCounter(directory / "survey")) as counter:
-        chunks = iterate_included_rows(plan, names, select_rows)
-        for features in map_chunks(parser.parse_chunk, chunks):
-            counter.add_features(features)
-        for totals in itertools.chain.from_iterable(counter.list_partitions()):
-            profiles.add_texts(totals["key"], convert_to_numpy(totals["column"]))
-    return {
-        name: replace(plan.samples[name], profile=export_profile(profiles, name), is_complete=True)
-        for name in names
-    }
+def _find_first_values(
+    plan: ReadPlan, index: int, names: list[str], select_rows: SelectRows | None
+) -> dict[str, str]:
+    found, rules = dict[str, str](), get_text_rules(plan.rules)
+    for chunk in read_included_rows(plan, index, names, select_rows):
+        for name in names - found.keys() if chunk.row_count else ():
+            with _suppress_excluded_errors(plan, select_rows):
+                texts, codes = encode_texts(chunk.get_column(name, rules))
+                for code in codes[convert_to_numpy(texts.is_valid())[codes]][:1]:
+                    found[name] = texts[code].as_py()
+        if len(found) == len(names):
+            break
+    return found
+
+
+def _suppress_excluded_errors(
+    plan: ReadPlan, select_rows: SelectRows | None
+) -> contextlib.suppress:
+    return contextlib.suppress(*[CellError] * (plan.has_exclusions and select_rows is None))
 
 
 def export_profile(profiles: KindProfiles, name: str) -> KindProfile:

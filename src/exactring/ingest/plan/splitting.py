@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from exactring.engines.engine import Engine, map_chunks
 from exactring.errors import InputError
+from exactring.ingest.dataset_output import is_io_error
 from exactring.ingest.options import normalize_name
 from exactring.ingest.plan.read_plan import ReadPlan, Split
 from exactring.ingest.plan.split_reader import list_loaders
@@ -153,6 +154,8 @@ def _count_range(plan: ReadPlan, split: Split) -> _RangeCounts | bool:
             sums = sum_probes(chunk.csv_rows) if chunk.csv_rows and split.byte_range else []
             counts = _add_counts(counts, _RangeCounts(chunk.row_count, chunk.line_count, sums))
     except InputError as error:
+        if is_io_error(error):
+            raise
         return isinstance(error, UnclosedQuoteError)
     return counts
 

@@ -152,7 +152,7 @@ def _revise_read_plan(
             _list_by_split(plan, scans, [scan.result.read_evidence for scan in scans]),
             {*names, *uncertain_names},
             plan.match_included_rows,
-            runner.engine,
+            runner,
             plan.scratch_directory,
         )
     except InputError as error:
