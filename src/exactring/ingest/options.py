@@ -44,7 +44,7 @@ class Dialect:
     keeps_padded_notes: bool | None = None
     reader_version: int = DEFAULT_READER_VERSION  # others rebuild datasets; see docs/guides/data.md
     reads_bytes_as_uuids: bool = False  # `rebuild` sets it for files that lost that Parquet type
-    text_byte_columns: Sequence[str] = ()  # the exceptions to reads_bytes_as_uuids
+    text_byte_columns: tuple[str, ...] = ()  # the exceptions to reads_bytes_as_uuids
 
     def __post_init__(self) -> None:
         _convert_to_lists(self, ["column_names", "header_rows", "footer_rows", "reader_version"])

@@ -13,7 +13,7 @@ import pytest
 from exactring.engines.engine import LocalEngine
 from exactring.errors import InputError
 from exactring.ingest.options import Dialect, PrepareOptions
-from exactring.ingest.plan import split_reader, splitting
+from exactring.ingest.plan import split_reader
 from exactring.ingest.plan.draft import draft_plan
 from exactring.ingest.plan.evidence import gather_evidence, merge_evidence
 from exactring.ingest.plan.read_plan import ReadPlan
@@ -23,12 +23,6 @@ from exactring.ingest.value_rules import build_value_rules
 from tests.support.tables import assert_batches_equal, build_loan_columns, format_csv
 
 ROW_COUNT = 1500  # more than the rows from which a draft takes its kinds
-
-
-@pytest.fixture
-def use_small_splits(use_small_buffers, monkeypatch):
-    monkeypatch.setattr(splitting, "CSV_SPLIT_BYTES", 7000)
-    monkeypatch.setattr(splitting, "PARQUET_SPLIT_BYTES", 1)
 
 
 def build_draft(inputs):
@@ -69,7 +63,7 @@ def write_parts(preparer, columns, bounds, separator=";"):
     return [preparer.write_file(format_csv(part, separator)) for part in parts]
 
 
-@pytest.mark.usefixtures("use_small_splits")
+@pytest.mark.usefixtures("use_small_buffers")
 @pytest.mark.parametrize("seed", range(12))
 def test_one_cell_anywhere_decides_for_all_files_and_splits(preparer, seed):
     generator = random.Random(seed)
@@ -86,7 +80,7 @@ def test_one_cell_anywhere_decides_for_all_files_and_splits(preparer, seed):
     assert preparer.prepare_inputs(paths, **options).dataset_hash == expected
 
 
-@pytest.mark.usefixtures("use_small_splits")
+@pytest.mark.usefixtures("use_small_buffers")
 def test_each_split_of_a_decoded_plan_is_readable_alone(preparer, tmp_path):
     columns = build_loan_columns(ROW_COUNT) | {"row": range(ROW_COUNT)}
     columns["note"] = ["first line\nsecond line\nthird line"] * ROW_COUNT
@@ -114,7 +108,8 @@ def test_evidence_merges_associatively(preparer):
     texts = spell_columns(generate_columns(random.Random(1)), ",", "%d/%m/%Y")
     texts["rate"][-1], texts["opened"][-1] = "1.5", "01/31/2020"
     plan = build_draft(write_parts(preparer, texts, []))
-    items = [gather_evidence(plan, chunk, None) for chunk in read_split(plan, 0)]
+    chunks = (chunk for index in range(len(plan.splits)) for chunk in read_split(plan, index))
+    items = [gather_evidence(plan, chunk, None) for chunk in chunks]
     expected = functools.reduce(merge_evidence, items)
     assert expected.notation.decimal_mark == ","
     assert expected.notation.date_orders == {"opened": "day-first"}
@@ -123,7 +118,7 @@ def test_evidence_merges_associatively(preparer):
         assert merge_evidence(*halves) == expected
 
 
-@pytest.mark.usefixtures("use_small_splits")
+@pytest.mark.usefixtures("use_small_buffers")
 @pytest.mark.parametrize("group_size", [500, ROW_COUNT])
 def test_sum_of_rows_in_earlier_byte_ranges_is_refused(preparer, group_size):
     generator, lines, excluded = random.Random(2), ["amount,rate,region,default"], []
@@ -141,7 +136,7 @@ def test_sum_of_rows_in_earlier_byte_ranges_is_refused(preparer, group_size):
     )
 
 
-@pytest.mark.usefixtures("use_small_splits")
+@pytest.mark.usefixtures("use_small_buffers")
 @pytest.mark.parametrize("line", ['"1,2,0', "1,2,3,4"])
 def test_unreadable_line_of_a_middle_range_is_named(preparer, line):
     lines = ["amount,rate,default", *(f"{1000 + x},{x}.5,{x % 2}" for x in range(3000))]
@@ -150,7 +145,7 @@ def test_unreadable_line_of_a_middle_range_is_named(preparer, line):
         preparer.prepare_text("\n".join(lines))
 
 
-@pytest.mark.usefixtures("use_small_splits")
+@pytest.mark.usefixtures("use_small_buffers")
 def test_second_currency_in_another_split_is_refused(preparer):
     amounts = [f"{'$' if row < 1000 else '€'}{row}" for row in range(ROW_COUNT)]
     paths = write_parts(preparer, {"amount": amounts, "default": [0, 1] * 750}, [1000])
@@ -171,7 +166,7 @@ def test_converted_numbers_do_not_hide_evidence(preparer):
         preparer.prepare_text(format_csv(columns), excluded_rows=[(0, 1)])
 
 
-@pytest.mark.usefixtures("use_small_splits")
+@pytest.mark.usefixtures("use_small_buffers")
 @pytest.mark.parametrize("excluded_rows", [[], [(5, 9)]])
 def test_typed_parquet_is_read_once(preparer, tmp_path, monkeypatch, excluded_rows):
     table, first_rows = pa.table(build_loan_columns(6000)), []

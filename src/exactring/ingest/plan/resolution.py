@@ -62,7 +62,10 @@ def resolve_plan(
     """
     evidence_hash = hash_value(evidence)
     code_names = (name for item in evidence if item for name in item.code_names)
-    doubtful_names = {*failed_names, *code_names} & list_provisional_names(plan)
+    doubtful_names = {*failed_names, *code_names}
+    if any(item and item.has_invalid_cells for item in evidence):  # one error names all columns
+        doubtful_names |= {name for name, kind in plan.feature_kinds.items() if kind == "text"}
+    doubtful_names &= list_provisional_names(plan)
     if evidence_hash == plan.evidence_hash and not doubtful_names:
         return plan
     select_rows = select_rows if plan.has_exclusions else None

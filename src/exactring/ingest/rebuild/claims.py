@@ -97,7 +97,7 @@ def list_dialects(claims: Claims, pairing: Pairing) -> list[Dialect]:
     names = sorted(byte_names & used_names)
     choices = (item for size in range(len(names)) for item in itertools.combinations(names, size))
     others = (
-        dataclasses.replace(claims.dialect, reads_bytes_as_uuids=True, text_byte_columns=[*item])
+        dataclasses.replace(claims.dialect, reads_bytes_as_uuids=True, text_byte_columns=item)
         for item in itertools.islice(
             choices if names else [()] * bool(byte_names), _MAX_UUID_READING_COUNT
         )

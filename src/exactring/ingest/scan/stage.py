@@ -107,7 +107,8 @@ def _read_label_values(
         raise InputError("the input has no rows")
     labels = read_positive_labels(options, plan.rules, plan.get_notation(first.source_index))
     values = parent.describe_labels(options, labels) if parent else LabelValues(labels)
-    return LabelValues(*values[:2]) if is_rebuild else values  # the dataset hash checks its labels
+    # The dataset hash checks the labels of a rebuild.
+    return LabelValues(*values[:2], None) if is_rebuild else values
 
 
 def _group_splits(plan: ScanPlan) -> list[range]:
