@@ -96,7 +96,7 @@ class _TaskGroup(NamedTuple):
     is_cancelled: threading.Event
 
     def count_threads_per_task(self) -> int:
-        return -(-self.pool.worker_count // len(self.unfinished_indices))
+        return max(1, self.pool.worker_count // len(self.unfinished_indices))
 
 
 _current_group: ContextVar[_TaskGroup | None] = ContextVar("task_group", default=None)
@@ -158,16 +158,19 @@ def map_chunks(
         finally:
             _current_values.reset(token)
 
+    def count_threads() -> int:
+        """Return 0 if the task's own thread suffices."""
+        count = group.count_threads_per_task()
+        return int(count * read_ahead_share) if count > 1 else 0
+
     iterator = iter(items)
-    if group.count_threads_per_task() == 1:
+    if count_threads() == 0:
         for result in map(run_chunk, iterator):
             yield result
             del result  # or two chunks would be in memory
-            if group.count_threads_per_task() > 1:
+            if count_threads() > 0:
                 break
-    yield from group.pool.map_items(
-        run_chunk, iterator, lambda: max(1, int(group.count_threads_per_task() * read_ahead_share))
-    )
+    yield from group.pool.map_items(run_chunk, iterator, lambda: max(1, count_threads() - 1))
 
 
 def count_task_threads() -> int:

@@ -4,9 +4,11 @@ The file ends with its own index and appears by a rename. So a repeated task may
 time, and a reader sees one complete version.
 """
 
+import itertools
 import os
 import secrets
 import threading
+from collections import deque
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from pathlib import Path
@@ -22,6 +24,7 @@ from exactring.system.files import TEMPORARY_SUFFIX, open_output
 Arrays = Sequence[NDArray[Any]]
 
 _ALIGNMENT_BYTES = 8
+_MAX_BUFFER_COUNT = os.sysconf("SC_IOV_MAX")
 
 
 class _Entry(msgspec.Struct, frozen=True, array_like=True):
@@ -40,7 +43,7 @@ class TaskFileWriter:
 
     def add_entries(self, entries: Mapping[str, Arrays]) -> None:
         """Append each list of arrays to the section of its name, in one write."""
-        located, parts, size = {}, [np.empty(0, np.uint8)], 0
+        located, parts, size = {}, [], 0
         for name, arrays in entries.items():
             start, items = size, []
             for array in arrays:
@@ -50,27 +53,38 @@ class TaskFileWriter:
                     parts.append(np.zeros(padding_size, np.uint8))
                 size += array.nbytes + padding_size
             located[name] = start, size - start, items
-        content = np.concatenate(parts, out=np.frombuffer(pa.allocate_buffer(size), np.uint8))
         with self._lock:
-            self._file.write(content.data)
+            offset = self.byte_count
             for name, (start, byte_count, items) in located.items():
-                entry = _Entry(self.byte_count + start, byte_count, items)
+                entry = _Entry(offset + start, byte_count, items)
                 self._sections.setdefault(name, []).append(entry)
             self.byte_count += size
+        self._write_parts(parts, offset)
 
     def write_index(self) -> None:
         index = msgspec.msgpack.encode(self._sections)
-        self._file.write(index + len(index).to_bytes(_ALIGNMENT_BYTES, "little"))
+        index += len(index).to_bytes(_ALIGNMENT_BYTES, "little")
+        self._write_parts([np.frombuffer(index, np.uint8)], self.byte_count)
+
+    def _write_parts(self, parts: list[NDArray[np.uint8]], offset: int) -> None:
+        remaining = deque(part.data for part in parts)
+        while remaining:
+            buffers = list(itertools.islice(remaining, _MAX_BUFFER_COUNT))
+            offset += (count := os.pwritev(self._file.fileno(), buffers, offset))
+            while remaining and count >= len(remaining[0]):
+                count -= len(remaining.popleft())
+            if count > 0:
+                remaining[0] = remaining[0][count:]
 
 
 class TaskFileReader:
     """Thread-safe."""
 
-    def __init__(self, file: pa.NativeFile) -> None:
-        self._file, index_stop = file, file.size() - _ALIGNMENT_BYTES
-        size = int.from_bytes(file.read_at(_ALIGNMENT_BYTES, index_stop), "little")
+    def __init__(self, file: BinaryIO) -> None:
+        self._file, index_stop = file, file.seek(-_ALIGNMENT_BYTES, os.SEEK_END)
+        size = int.from_bytes(self._read_bytes(index_stop, _ALIGNMENT_BYTES), "little")
         self._sections = msgspec.msgpack.decode(
-            file.read_at(size, index_stop - size), type=dict[str, msgspec.Raw]
+            self._read_bytes(index_stop - size, size), type=dict[str, msgspec.Raw]
         )
 
     def list_sections(self) -> list[str]:
@@ -81,10 +95,16 @@ class TaskFileReader:
         if name not in self._sections:
             return
         for entry in msgspec.msgpack.decode(self._sections[name], type=list[_Entry]):
-            content = self._file.get_stream(entry.offset, entry.byte_count).read_buffer(
-                entry.byte_count
-            )
+            content = self._read_bytes(entry.offset, entry.byte_count)
             yield [np.ndarray(shape, dtype, content, start) for shape, dtype, start in entry.arrays]
+
+    def _read_bytes(self, offset: int, byte_count: int) -> memoryview:
+        content, size = np.frombuffer(pa.allocate_buffer(byte_count), np.uint8).data, 0
+        while size < byte_count:
+            if not (count := os.preadv(self._file.fileno(), [content[size:]], offset + size)):
+                raise OSError(f"{self._file.name} ends before byte {offset + byte_count}")
+            size += count
+        return content
 
 
 @contextmanager
@@ -103,7 +123,7 @@ def write_task_file(path: Path) -> Iterator[TaskFileWriter]:
 
 @contextmanager
 def open_task_file(path: Path) -> Iterator[TaskFileReader]:
-    with pa.OSFile(os.fsencode(path)) as file:
+    with path.open("rb", buffering=0) as file:
         yield TaskFileReader(file)
 
 

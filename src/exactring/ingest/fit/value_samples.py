@@ -19,7 +19,7 @@ from exactring.job.arrays import Bytes, Int64Array
 from exactring.kernels.jit import compile_kernel
 
 MAX_RANK = 64
-_GROUP_COUNT, _MAX_GROUP_SIZE = 16, 32
+_GROUP_COUNT, _MAX_GROUP_SIZE = 4, 128  # each group has an entry for each chunk
 # A column's candidates are this share of the rows, within these multiples of the sample's size.
 _CANDIDATE_SHARE, _MIN_MARGIN, _MAX_MARGIN = 1 / 32, 1.25, 32
 
@@ -58,9 +58,9 @@ def _take_candidates(
         offsets[column + 1] = size
 
 
-def list_column_groups(column_count: int) -> list[range]:
+def list_column_groups(column_count: int, group_count: int = _GROUP_COUNT) -> list[range]:
     """Return the columns of each task that fits features."""
-    size = min(_MAX_GROUP_SIZE, math.ceil(column_count / _GROUP_COUNT)) or 1
+    size = min(_MAX_GROUP_SIZE, math.ceil(column_count / group_count)) or 1
     return [range(column_count)[start : start + size] for start in range(0, column_count, size)]
 
 

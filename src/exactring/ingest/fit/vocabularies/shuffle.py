@@ -13,7 +13,7 @@ from exactring.ingest.fit.vocabularies.key_counts import PARTITION_COUNT, KeyCou
 from exactring.ingest.sources.chunk import convert_to_numpy
 from exactring.ingest.sources.lines import export_texts, import_texts
 
-MIN_SUMMED_KEY_COUNT = 1 << 16  # of one task
+MIN_SUMMED_KEY_COUNT = 1 << 18  # of one task
 
 
 class CountWriter(KeyCounter):

@@ -6,6 +6,7 @@ input does not mention stays, because the input may hold only new records.
 
 import dataclasses
 from collections.abc import Sequence
+from contextlib import ExitStack
 from pathlib import Path
 
 import msgspec
@@ -18,7 +19,13 @@ from exactring.datasets.manifest import (
     CategoricalColumn,
     get_vocabulary_name,
 )
-from exactring.engines.task_files import TaskFileWriter, read_sections, write_task_file
+from exactring.engines.task_files import (
+    TaskFileReader,
+    TaskFileWriter,
+    open_task_file,
+    read_sections,
+    write_task_file,
+)
 from exactring.engines.task_runner import Completed, Task, TaskRunner
 from exactring.ingest.distributions.calendar_ranges import are_period_keys
 from exactring.ingest.distributions.histograms import ColumnHistograms, select_key_counts
@@ -71,7 +78,8 @@ def fit_vocabularies(
     runner: TaskRunner, plan: VocabularyPlan, identity: object
 ) -> list[Completed[FittedVocabulary]]:
     """Return each vocabulary with the task file that has its keys. identity names the scans."""
-    tasks = [Task(x.start, (plan, x)) for x in list_column_groups(len(plan.spellings))]
+    groups = list_column_groups(len(plan.spellings), max(1, len(plan.totals)))
+    tasks = [Task(group.start, (plan, group)) for group in groups]
     completed = runner.run_tasks(_fit_vocabulary_group, identity, tasks)
     return [Completed(item, path) for items, path in completed for item in items]
 
@@ -93,18 +101,19 @@ def write_vocabulary_file(path: Path, index: int, directory: Path) -> None:
 
 
 def _fit_vocabulary_group(path: Path, plan: VocabularyPlan, group: range) -> list[FittedVocabulary]:
-    with write_task_file(path) as writer:
+    with write_task_file(path) as writer, ExitStack() as stack:
+        totals = [stack.enter_context(open_task_file(item.path)) for item in plan.totals]
         if plan.stored is None:
-            return [_create_vocabulary(writer, plan, index) for index in group]
-        return [_update_vocabulary(writer, plan, plan.stored, index) for index in group]
+            return [_create_vocabulary(writer, totals, plan, index) for index in group]
+        return [_update_vocabulary(writer, totals, plan, plan.stored, index) for index in group]
 
 
 def _create_vocabulary(
-    writer: TaskFileWriter, plan: VocabularyPlan, index: int
+    writer: TaskFileWriter, totals: list[TaskFileReader], plan: VocabularyPlan, index: int
 ) -> FittedVocabulary:
     (name, spelling), warnings = list(plan.spellings.items())[index], list[str]()
     counted = CountedKeys(
-        _read_frequent_keys(plan, index),
+        _read_frequent_keys(totals, index, plan.options.max_categories),
         sum(int(item.result.distinct_counts[index]) for item in plan.totals),
         sum(int(item.result.value_counts[index]) for item in plan.totals),
     )
@@ -117,11 +126,15 @@ def _create_vocabulary(
 
 
 def _update_vocabulary(
-    writer: TaskFileWriter, plan: VocabularyPlan, stored: StoredVocabularies, index: int
+    writer: TaskFileWriter,
+    totals: list[TaskFileReader],
+    plan: VocabularyPlan,
+    stored: StoredVocabularies,
+    index: int,
 ) -> FittedVocabulary:
     column, lines, options = stored.columns[index], stored.read_lines(index), plan.options
     result = FittedVocabulary(column, [])
-    counts = _read_stored_counts(plan, index, len(lines))
+    counts = _read_stored_counts(totals, index, len(lines))
     is_kept = index_keys(lines, np.zeros(len(lines), np.int32))[1] == np.arange(len(lines))
     added = build_table([])
     if not options.keep_vocabularies:
@@ -129,10 +142,12 @@ def _update_vocabulary(
         account = plan.account._replace(
             warn=result.warnings.append, erased_key_counts=result.erased_key_counts
         )
-        is_excluded = _read_stored_counts(plan, index + len(stored.columns), len(lines)) > 0
+        is_excluded = _read_stored_counts(totals, index + len(stored.columns), len(lines)) > 0
         is_kept &= ~find_erased_keys(account, column.name, lines, counts > 0, is_excluded)
         free_count = max(0, options.max_categories - int(is_kept.sum()))
-        added = keep_most_frequent(_read_frequent_keys(plan, index), free_count)
+        added = keep_most_frequent(
+            _read_frequent_keys(totals, index, plan.options.max_categories), free_count
+        )
         mentions = list_leading_lines(plan.histograms, index), (counts > 0) | ~is_kept
         refuse_respelling(column, *mentions, added, plan.included_count, options.allow_unknown)
     keys, added_counts = added["key"].combine_chunks(), added["count"].to_numpy()
@@ -156,18 +171,19 @@ def _write_lines(
     return column
 
 
-def _read_frequent_keys(plan: VocabularyPlan, index: int) -> pa.Table:
-    """Return counts that include the --max-categories most frequent new keys."""
-    parts, row_count, limit = [], 0, plan.options.max_categories
-    for arrays in read_sections([item.path for item in plan.totals], f"frequent-{index}"):
+def _read_frequent_keys(totals: list[TaskFileReader], index: int, limit: int) -> pa.Table:
+    """Return counts that include the limit most frequent new keys."""
+    parts, row_count = [], 0
+    for arrays in (item for reader in totals for item in reader.read_section(f"frequent-{index}")):
         parts.append(import_counts(arrays))
         if (row_count := row_count + len(parts[-1])) > 2 * limit:
             parts, row_count = keep_most_frequent(build_table(parts), limit).to_batches(), limit
     return build_table(parts)
 
 
-def _read_stored_counts(plan: VocabularyPlan, section_index: int, line_count: int) -> Int64Array:
-    totals, paths = np.zeros(line_count, np.int64), [item.path for item in plan.totals]
-    for categories, counts in read_sections(paths, f"stored-{section_index}"):
-        totals[categories - RESERVED_CATEGORY_COUNT] = counts
-    return totals
+def _read_stored_counts(totals: list[TaskFileReader], index: int, line_count: int) -> Int64Array:
+    by_line = np.zeros(line_count, np.int64)
+    for reader in totals:
+        for categories, counts in reader.read_section(f"stored-{index}"):
+            by_line[categories - RESERVED_CATEGORY_COUNT] = counts
+    return by_line
