@@ -7,7 +7,7 @@ two leaders, a membership change and a rollback in one particular order are out 
 
 ## The model
 
-`tests/model_check/model.py` searches all states breadth-first. It calls the product's `quorum.py` and
+`tests/model_check/model.py` searches all states breadth-first. It calls the product's `choose_head`, `quorum.py` and
 `accepts_commit`; the leader's sequence of steps is restated, not imported.
 
 Transitions: an election by any read quorum, with the lowest possible epoch or one more; a record with any

@@ -25,3 +25,5 @@ returns or joins, so a rolling restart leaves one on each. With fewer than two r
 **Tests.** `test_machines_that_handed_over_an_inactive_run_answer_no_older_step`, `tests/cluster/test_vote_transfers.py`, and the model check's `transfers` configurations.
 
 **Cost.** Resuming such a run needs a read quorum of the new holders, where any one sufficed. A holder that crashes counts like a crashed voter, and so does a leaver whose disk is too full to store the transfer.
+
+[The cluster record](../cluster-record.md) has since replaced this fix.

@@ -11,12 +11,16 @@ The released manual decides the case: the rule for idle jobs is its stated excep
 
 One exception stays. A paused job must resume by itself, which it cannot once most voters have gone, so there the same example contradicts a second promise. The independent test of this fix
 showed it with a spot notice for three of five voters. Keeping those voters always needs `retire`, and removing them only after another loss, so a paused job removes them if they leave at once.
-Leaving one by one is every rolling shutdown with `--min-workers`, so that keeps them: `test_paused_job_resumes_with_replacements_after_most_voters_have_left` has the expected failure.
+Leaving one by one is every rolling shutdown with `--min-workers`, so that keeps them.
 
 **What failed.** The removed rule had hidden two gaps. A new leader saves an idle job's step again, after which replacements no longer counted as such; only a new step now raises `machine_count`.
 And a job that ended just after the notice counted as idle; the state at the notice now decides.
 
 **Test.** `tests/simulation/test_overlapping_leaves.py::test_shutdown_of_a_stopped_job_in_two_groups_removes_no_voter`.
 
-**Cost.** As in the last release, an idle job that loses most voters for good needs `retire`, unless their replacements join first.
-`test_stopped_job_is_readable_with_replacements_after_most_voters_have_left` has both orders, one as an expected failure.
+**Second fix.** That rule released disks that still had a vote, so an idle job needed `retire` after most voters had left. It became worse when a leader
+[without a store began to need every voter](../choosing-the-head.md): one released disk would block it. Always moving the votes was rejected, because a rolling shutdown of three
+machines must keep all three (bug 1.18). Now the votes move while three machines stay. Below that they stay too, and the machine is not released, so it keeps its disk.
+The tests are `test_stopped_job_needs_no_released_disk_after_most_voters_have_left`, and the two former expected failures of paused and failed jobs.
+
+**Cost.** After a rolling shutdown of eight machines, a restart needs two of the last three, not any six.

@@ -22,3 +22,5 @@ Waiting for `retire --accept-unknown-saves` would only make the operator accept 
 **Tests.** `tests/simulation/test_deleted_runs.py`, with the expected failure `test_run_that_an_earlier_release_deleted_keeps_its_id`, and with real processes `test_machine_that_missed_the_end_of_a_deleted_run_answers_no_older_step_of_it`.
 
 **Cost.** About 200 bytes for each deleted run, on the disk and in each answer to a probe. `saved_step` is null while the deleted steps are recomputed.
+
+[The cluster record](../cluster-record.md) has since replaced this fix.

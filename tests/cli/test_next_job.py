@@ -153,8 +153,8 @@ def test_machine_that_missed_the_end_of_a_deleted_run_answers_no_older_step_of_i
             delete_record_field(tmp_path / name, "deleted_runs")
         with coordinators.start_job(1, ENDLESS_STEP_COUNT, min_workers=2):
             resumed = wait_for_status(url, lambda status: status.saved_step is not None)
-        assert (resumed.run_id == first.run_id) == has_deletion_records
-        assert resumed.run_id != first.run_id or resumed.saved_step >= first.saved_step
+        assert resumed.run_id == first.run_id  # the third job's record has the tombstone too
+        assert resumed.saved_step >= first.saved_step
         with coordinators.start_job(1, ENDLESS_STEP_COUNT, min_workers=2):
             assert wait_for_progress(url).run_id == resumed.run_id
         expected = {first.run_id: first.saved_step} if has_deletion_records else {}
@@ -194,13 +194,7 @@ def test_next_job_keeps_the_chunks_of_machines_with_a_damaged_state(
     [
         ("seed", True),
         ("exclusions", True),
-        pytest.param(
-            "seed",
-            False,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="no machine knows the run"
-            ),
-        ),
+        ("seed", False),
     ],
 )
 def test_machine_that_returns_after_its_run_was_deleted_joins_the_next_job(
@@ -233,7 +227,7 @@ def test_machine_that_returns_after_its_run_was_deleted_joins_the_next_job(
         assert first.run_id in describe_runs(tmp_path / "a").deleted
         assert not describe_runs(tmp_path / "c").current.has_ended
         failpoint.unlink()
-        for name in () if has_deletion_records else "ab":  # as after an earlier release
+        for name in () if has_deletion_records else "ab":  # the commit record lists it too
             delete_record_field(tmp_path / name, "deleted_runs")
         [machine] = weeks.start_machines(names="c")
         with weeks.start_week(write_job(3), "3", "--min-workers", 3) as coordinator:

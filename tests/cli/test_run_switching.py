@@ -8,6 +8,7 @@ import pytest
 
 from exactring.audit.export import export_bundle
 from exactring.cluster.client import CoordinatorClient
+from exactring.cluster.run_reader import open_run
 from exactring.storage.checkpoints.chunk_file import ChunkState
 from exactring.storage.checkpoints.manifest import hash_chunk_state
 from exactring.storage.directories.history import HistoryStore
@@ -219,6 +220,27 @@ def test_machines_that_handed_over_an_inactive_run_answer_no_older_step(tmp_path
     with weeks.start_week(first, "first-with-a-lost-store", "--min-workers", 3):
         status = wait_for_status(weeks.url, lambda s: s.saved_step or "c" in s.missing_machines)
     assert status.saved_step in (None, 12)
+
+
+@pytest.mark.slow
+def test_inactive_run_resumes_without_a_store_after_two_replacements_of_all_machines(
+    tmp_path, weeks
+):
+    machines, first = weeks.start_machines(), write_job_file(tmp_path / "1.toml")
+    weeks.run_week(first, "first", "--until-step", 5)
+    run_id = describe_runs(tmp_path / "a").current.run_id
+    for seed, names in ((2, "cd"), (3, "ef")):
+        with weeks.start_week(write_job_file(tmp_path / f"{seed}.toml", 10**6, seed=seed), names):
+            wait_for_status(weeks.url, lambda status: status.saved_step)
+            old_machines, machines = machines, weeks.start_machines(names=names)
+            wait_for_status(weeks.url, lambda status: status.worker_count == 4)
+            for machine in old_machines:
+                machine.terminate()
+            assert [machine.wait(TIMEOUT_S) for machine in old_machines] == [0, 0]
+            open_run(weeks.url).stop_job(TIMEOUT_S)
+    with weeks.start_week(first, "first-with-a-lost-store", "--until-step", 5):
+        status = wait_for_status(weeks.url, lambda status: status.saved_step is not None)
+    assert (status.run_id, status.saved_step) == (run_id, 5)
 
 
 @pytest.mark.slow

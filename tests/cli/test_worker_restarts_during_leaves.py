@@ -72,4 +72,5 @@ def test_machine_that_switches_after_sigterm_hands_over(tmp_path, weeks, monkeyp
         assert weeks.start_machines(*OPTIONS, names="a")[0].wait(TIMEOUT_S) == 0
     for name in "cd":
         assert list((tmp_path / name).glob("runs/*/checkpoints/step-*12/*.chunks"))
-    assert any(Replica(path).read_vote_transfers() for path in tmp_path.glob("[cd]/runs/*"))
+    paths = tmp_path.glob("[cd]/runs/*")
+    assert [Replica(path).read_published_record().step for path in paths] == [12, 12]

@@ -12,9 +12,10 @@ from exactring.cluster.control.events import Resign, Send, Term
 from exactring.cluster.control.roster import Roster
 from exactring.cluster.replica import Replica
 from exactring.cluster.settings import RunOptions, RunSettings
+from exactring.job.hashes import hash_job
 from exactring.job.layout import Layout
 from exactring.job.spec import Exclusion
-from exactring.storage.commit_record import MachineId
+from exactring.storage.commit_record import DeletedRun, LostHead, MachineId
 from exactring.storage.directories import run_deletion, run_switch, stored_runs
 from tests.support.jobs import build_job
 from tests.support.ledgers import build_ledger
@@ -201,13 +202,50 @@ def test_copy_from_before_an_edit_is_not_the_next_job_of_its_deleted_run(tmp_pat
     assert cluster.discovery.run_id == FIRST_ID
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like an edit")
+def list_run(path, **fields):
+    """Return the retained_runs of a later run whose leader has heard the machine of path."""
+    [run] = stored_runs.describe_runs(path.parent.parent).votes.runs
+    return (replace(run, **fields),)
+
+
 def test_next_job_is_not_edited_while_all_machines_of_the_finished_run_are_down(tmp_path):
-    store_run(tmp_path / "a", FIRST_ID, EDITED_JOB)
-    store_run(tmp_path / "b", SECOND_ID, JOB, 5, is_current=True)
+    runs = list_run(store_run(tmp_path / "a", FIRST_ID, EDITED_JOB))
+    for name in "bc":
+        store_run(tmp_path / name, SECOND_ID, JOB, 5, is_current=True, retained_runs=runs)
     cluster = Cluster(tmp_path, EDITED_JOB)
-    cluster.discover_run("b")
-    assert cluster.context.epoch == 0
+    assert cluster.discover_run("bcbc", 1000) is None
+    assert (cluster.context.epoch, cluster.discovery.missing_machines) == (0, ["a"])
+    cluster.discover_run("aa")
+    assert cluster.context.epoch and cluster.discovery.newest.run_id == FIRST_ID
+
+
+@pytest.mark.parametrize("job", [JOB, EDITED_JOB])
+def test_listed_tombstone_prevents_the_resumption_of_a_stale_copy(tmp_path, job):
+    """The machines that deleted the run, after an edit that the copy lacks, are all gone."""
+    deletion = DeletedRun(9, build_ledger(EDITED_JOB)[9].chain_hash, hash_job(EDITED_JOB))
+    runs = list_run(store_run(tmp_path / "a", FIRST_ID, step=3), deletion=deletion)
+    store_run(tmp_path / "b", SECOND_ID, OTHER_JOB, is_current=True, retained_runs=runs)
+    cluster = Cluster(tmp_path, job)
+    assert cluster.discover_run("abab", 2) is None
+    history = Replica(tmp_path / "a").read_history(is_published=True)
+    worker = cluster.roster.machines["a"].choose_worker()
+    worker.add_page(history.entries)
+    reply = protocol.HistoryReply(history.record, history.job, history.manifests)
+    cluster.discovery.receive_history(worker, reply)
+    if job is EDITED_JOB:
+        assert cluster.discover_run("") == FIRST_ID
+        assert cluster.discovery.head.history.record.lost_head == LostHead(9, deletion.chain_hash)
+    else:
+        assert cluster.discover_run("") is None
+        assert cluster.discover_run("aa") == "leader" and cluster.discovery.head.history is None
+
+
+def test_leader_resigns_if_a_machine_has_promised_its_epoch_in_another_run(tmp_path):
+    store_run(tmp_path / "a", FIRST_ID, OTHER_JOB, epoch=1)
+    cluster = Cluster(tmp_path)
+    assert (cluster.discover_run("bc"), cluster.context.epoch) == ("leader", 1)
+    cluster.report_state("a")
+    assert cluster.context.actions == [Resign("a follows a newer leader")]
 
 
 @pytest.mark.parametrize("is_current", [False, True])

@@ -11,15 +11,15 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from exactring.cluster import protocol
-from exactring.cluster.consensus import acceptance, quorum, vote_transfers
+from exactring.cluster.consensus import acceptance, quorum
+from exactring.cluster.consensus.head import Evidence, Report, choose_head
 from exactring.cluster.control.commit import voters
 from exactring.job.spec import Exclusion
-from exactring.storage.commit_record import History, MachineId, VoteTransfer, continues_record
+from exactring.storage.commit_record import History, MachineId, continues_record
 from tests.support.jobs import build_job
 from tests.support.ledgers import build_ledger
 
 JOB = build_job(steps=8)
-NO_LEADER_INDEX = -1  # in the promise of a machine that has released a vote
 
 
 class Configuration(NamedTuple):
@@ -36,8 +36,9 @@ class Configuration(NamedTuple):
     has_revisions: bool = False  # a leader's first record may add an exclusion
     max_retired_count: int = 0  # of machines that are destroyed and retired, all at once
     zones: str = ""  # of each machine; the voters then outlive the loss of any one zone
+    has_backup: bool = False  # every leader finds the last publication in --backup
+    may_retired_return: bool = False  # retired machines may answer leaders that do not know that
     detects_rollback: bool = False  # as after a restore of files, but not of a block device
-    transfer_count: int = 0  # of votes, from any machine to any other and at any time
 
 
 class Record(NamedTuple):
@@ -53,6 +54,8 @@ class Record(NamedTuple):
     zone_members: tuple[tuple[MachineId, ...], ...] = ()
 
     head_step = property(lambda self: self.step)
+    public_run_id = property(lambda self: self.run_id)
+    settings_hash, is_first = "", False
     epoch = property(lambda self: self.order[0])
     job_hashes = property(lambda self: [self.revisions[:i] for i in range(len(self.revisions) + 1)])
     entries = property(lambda self: _build_revised_ledger(self.revisions)[: self.step + 1])
@@ -64,7 +67,6 @@ class Head(NamedTuple):
     memberships: tuple[tuple[MachineId, ...], ...]
     revisions: tuple[int, ...]
     run_id: int | None  # None for a new run
-    transfers: tuple[VoteTransfer, ...] = ()
 
 
 class Knowledge(NamedTuple):
@@ -72,6 +74,7 @@ class Knowledge(NamedTuple):
 
     record: Record | None
     is_stored: bool
+    backup_record: Record | None = None
 
 
 NO_KNOWLEDGE = Knowledge(None, False)
@@ -81,7 +84,6 @@ class Disk(NamedTuple):
     machine: MachineId
     promise: tuple[int, int] = (0, 0)  # epoch and leader index
     record: Record | None = None
-    transfers: tuple[VoteTransfer, ...] = ()
     is_restored: bool = False
 
     content = property(lambda self: self._replace(promise=None))  # all that decides the head
@@ -102,7 +104,6 @@ class State(NamedTuple):
     backups: frozenset[Disk] | None  # earlier states of disk 0; None if no fault can follow
     record_count: int
     retired_disk_ids: frozenset[str] = frozenset()
-    transfer_count: int = 0
 
 
 class InvariantError(AssertionError):
@@ -148,8 +149,6 @@ class Model:
                     yield action, self._drop_unused_fields(successor) if is_last else successor
         yield from self._list_disk_faults(state)
         yield from self._list_retirements(state, groups)
-        if state.transfer_count < self._configuration.transfer_count:
-            yield from _list_transfers(state)
 
     def _drop_unused_fields(self, state):
         """After the last record, only what the invariants read distinguishes two states."""
@@ -188,13 +187,6 @@ class Model:
     def _check_zone_losses(self, state):
         """Without any one zone, a new leader finds the head, and may replace its members."""
         zones = self._configuration.zones
-        zones_by_disk = {m.disk_id: zone for zone in self._zone_members for m in zone}
-        if any(
-            zones_by_disk.get(transfer.voter_disk_id) != zones_by_disk.get(transfer.holder.disk_id)
-            for disk in state.disks
-            for transfer in disk.transfers
-        ):
-            return  # one zone may then have most votes
         for lost_zone in set(zones):
             disks = [d for d, zone in zip(state.disks, zones, strict=True) if zone != lost_zone]
             contents = tuple(disk.content for disk in disks)
@@ -230,15 +222,24 @@ class Model:
             return [current]
         is_stored = self._configuration.has_faulty_store
         earlier = (Knowledge(record, is_stored) for record in state.publications)
-        return list(dict.fromkeys([NO_KNOWLEDGE, *earlier, current]))
+        options = dict.fromkeys([NO_KNOWLEDGE, *earlier, current])
+        backup_record = current.record if self._configuration.has_backup else None
+        return [item._replace(backup_record=backup_record) for item in options]
 
     def _list_quorums(self, state, groups, knowledge_options):
         """Yield each read quorum with its knowledge, its head and the lowest possible epoch."""
-        for indices in _list_subsets(_exclude_retired(state, groups)):
+        retired = state.retired_disk_ids
+        may_return = self._configuration.may_retired_return
+        for indices in _list_subsets(groups if may_return else _exclude_retired(state, groups)):
             heard = [state.disks[index] for index in indices]
             contents = tuple(disk.content for disk in heard)
             for knowledge in knowledge_options:
-                head = self._find_head(contents, knowledge, state.retired_disk_ids)
+                has_returned = any(disk.machine.disk_id in retired for disk in heard)
+                if has_returned and knowledge.is_stored:  # that store has the retirement
+                    continue
+                head = self._find_head(
+                    contents, knowledge, frozenset() if has_returned else retired
+                )
                 # A store and machines that have all lost the run are outside the fault model.
                 if head and (head.run_id is not None or self._is_store_intact):
                     known_epoch = knowledge.record.epoch if knowledge.record else 0
@@ -272,9 +273,7 @@ class Model:
 
     def _list_writes(self, state, leader, groups):
         groups = [
-            g
-            for g in _exclude_retired(state, groups)
-            if _can_promise(state.disks[g[0]], leader) and not _ends_term(state.disks[g[0]], leader)
+            g for g in _exclude_retired(state, groups) if _can_promise(state.disks[g[0]], leader)
         ]
         head, retired = leader.head, state.retired_disk_ids
         required_count = quorum.count_required_members(head.memberships, retired)
@@ -326,7 +325,7 @@ class Model:
         if leader.has_lease and stored_on.issuperset(record.members) and not any(missing):
             if state.publications:
                 _check_continuation(head, state.publications[-1], "published as", action)
-            head = head._replace(memberships=(record.members,), transfers=())
+            head = head._replace(memberships=(record.members,))
             state = state._replace(publications=(*state.publications, record))
             if 0 in disks and disks[0].is_restored:
                 state = _replace_disks(state, {0: disks[0]._replace(is_restored=False)})
@@ -353,49 +352,12 @@ class Model:
             yield action, state._replace(disks=(disk, *state.disks[1:]), backups=None)
 
 
-def _list_transfers(state):
-    """The new holder gets the promise and the record first. It may never learn of the transfer."""
-    for (index, disk), (other_index, other) in itertools.permutations(enumerate(state.disks), 2):
-        records = [disk.record] if disk.record else []
-        disk_id, epoch = disk.machine.disk_id, disk.promise[0]
-        for vote in vote_transfers.list_held_votes(disk_id, epoch, records, disk.transfers):
-            transfer = vote_transfers.build_next_transfer(vote, other.machine)
-            holder = _prepare_holder(disk, other)
-            for notified in ((), (transfer,)):
-                known = vote_transfers.merge_transfers(
-                    (*other.transfers, *disk.transfers, *notified)
-                )
-                disks = {
-                    index: _release_vote(disk, transfer),
-                    other_index: holder._replace(transfers=known),
-                }
-                successor = _replace_disks(state, disks)
-                action = "transfer", index, transfer, bool(notified)
-                yield action, successor._replace(transfer_count=state.transfer_count + 1)
-
-
-def _prepare_holder(disk, holder):
-    record = max(filter(None, (holder.record, disk.record)), key=lambda item: item.order)
-    promise = max(holder.promise, disk.promise, key=lambda item: item[0])
-    return holder._replace(promise=promise, record=record)
-
-
-def _release_vote(disk, transfer):
-    transfers = vote_transfers.merge_transfers((*disk.transfers, transfer))
-    return disk._replace(promise=(disk.promise[0], NO_LEADER_INDEX), transfers=transfers)
-
-
-def _ends_term(disk, leader):
-    """Before its first publication, a leader resigns if it learns of another transfer."""
-    if leader.has_published or not disk.transfers:
-        return False
-    known = leader.head.transfers
-    return vote_transfers.merge_transfers((*disk.transfers, *known)) != known
-
-
 def search_states(configuration):
+    return search_model(Model(configuration))
+
+
+def search_model(model):
     """Return the number of reachable states; raise InvariantError with a shortest trace."""
-    model = Model(configuration)
     queue = [model.create_initial_state()]
     parents = {queue[0]: None}
     for state in queue:
@@ -436,38 +398,29 @@ def _check_continuation(head, published, *description):
 def _find_head(heard, knowledge, retired):
     """Return what a leader adopts after hearing those disks; None without a quorum."""
     published = [knowledge.record] if knowledge.record else []
-    stored = [
-        record
-        for record in (disk.record for disk in heard)
-        if record and all(_is_adoptable(record, item) for item in published)
-    ]
-    newest = quorum.choose_newest_record(stored, published)
-    if newest is None:
+    records = [disk.record for disk in heard if disk.record]
+    states = (protocol.MachineState(record=d.record, is_restored=d.is_restored) for d in heard)
+    evidence = Evidence(
+        reports=[Report(disk.machine, state) for disk, state in zip(heard, states, strict=True)],
+        run_id=knowledge.record.run_id if knowledge.record else None,
+        own_records=published,
+        has_stored_record=knowledge.is_stored,
+        backup_record=knowledge.backup_record,
+        # A leader finds these one by one, when it loads their ledgers.
+        abandoned=[r for r in records if not all(_is_adoptable(r, item) for item in published)],
+        retired_disk_ids=retired,
+    )
+    decision = choose_head(evidence)
+    if decision.wait_reason:
+        return None
+    if (newest := decision.newest) is None:
         return Head(0, (), (), None) if len(heard) >= 2 else None
-    transfers = vote_transfers.merge_transfers(item for disk in heard for item in disk.transfers)
-    memberships = quorum.list_live_memberships(newest, published, transfers)
-    if not knowledge.is_stored and quorum.breaks_read_quorum(
-        memberships, newest.retired_disk_ids, retired
-    ):
-        retired = newest.retired_disk_ids
-    machines = [disk.machine for disk in heard]
-    if any(
-        quorum.find_missing_readers(m, machines, retired, knowledge.is_stored) for m in memberships
-    ):
-        return None
-    restored = {disk.machine.disk_id for disk in heard if disk.is_restored}
-    for arguments in ((members, machines, retired, restored) for members in memberships):
-        is_unreliable = not knowledge.is_stored and quorum.find_unreliable_voter(*arguments, stored)
-        if is_unreliable or quorum.find_missing_witnesses(*arguments):
-            return None
-    if quorum.find_missing_zone_readers(newest, memberships, machines, retired, transfers):
-        return None
-    return Head(newest.step, memberships, newest.revisions, newest.run_id, transfers)
+    return Head(newest.step, decision.memberships, newest.revisions, newest.run_id)
 
 
 def _is_adoptable(record, published):
     history = History(record, JOB, record.entries, {})
-    return record.run_id == published.run_id and continues_record(history, published)
+    return continues_record(history, published)
 
 
 def _exclude_retired(state, groups):
@@ -504,14 +457,11 @@ def _group_symmetric_machines(state, zones):
     records = {*state.publications, *(disk.record for disk in disks if disk.record)}
     memberships = {m for record in records for m in (record.members, *record.predecessors)}
     memberships.update(m for leader in state.leaders for m in leader.head.memberships)
-    transfers = {transfer for disk in disks for transfer in disk.transfers}
-    named = {disk_id for t in transfers for disk_id in (t.voter_disk_id, t.holder.disk_id)}
     groups = defaultdict(list)
     for index, (machine, *content) in enumerate(state.disks):
         is_faulty = index == 0 and (state.backups is not None or machine.disk_id == "new")
         roles = is_faulty, machine.disk_id in state.retired_disk_ids, zones[index : index + 1]
-        identity = machine if machine.disk_id in named else None
-        groups[roles, identity, *content, *(machine in m for m in memberships)].append(index)
+        groups[roles, *content, *(machine in m for m in memberships)].append(index)
     return [tuple(group) for group in groups.values()]
 
 

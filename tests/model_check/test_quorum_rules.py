@@ -4,7 +4,7 @@ import pytest
 
 from exactring.cluster.consensus import quorum
 from exactring.cluster.control.commit import voters
-from exactring.storage.commit_record import MachineId, VoteTransfer
+from exactring.storage.commit_record import MachineId
 from tests.model_check import model
 from tests.model_check.model import Configuration, InvariantError, Record, search_states
 
@@ -29,8 +29,10 @@ SMALL_CONFIGURATIONS = {
     ),
     "zones": Configuration(5, 3, 0, 2, zones="abcab"),
     "zones_store_and_disk": Configuration(6, 3, 0, 1, True, ROLLBACK, zones="abcabc"),
-    "transfers": Configuration(3, 3, 0, 1, has_faulty_store=True, transfer_count=2),
-    "transfers_and_election": Configuration(3, 3, 1, 1, has_faulty_store=True, transfer_count=1),
+    "retired_machines_return": Configuration(
+        5, 5, 0, 1, has_lost_store=True, max_retired_count=4, may_retired_return=True
+    ),
+    "store_and_backup": Configuration(4, 3, 0, 2, has_faulty_store=True, has_backup=True),
     "store_and_restored_files": Configuration(4, 3, 0, 1, True, ROLLBACK, detects_rollback=True),
     "lost_store_and_disk_of_2": Configuration(
         3, 2, 0, 1, False, ROLLBACK + WIPE, has_lost_store=True, detects_rollback=True
@@ -51,18 +53,13 @@ LARGE_CONFIGURATIONS = {
     "revision_and_disk": Configuration(3, 3, 1, 2, disk_faults=ROLLBACK, has_revisions=True),
     "revision_and_store": Configuration(3, 3, 1, 2, has_faulty_store=True, has_revisions=True),
     "zones_and_election": Configuration(5, 3, 1, 2, zones="abcab"),
-    "zones_and_transfer": Configuration(5, 3, 0, 1, True, zones="abcab", transfer_count=1),
-    "zones_transfer_store_and_disk": Configuration(
-        6, 3, 0, 1, True, ROLLBACK, zones="abcabc", transfer_count=1
-    ),
-    "transfers_to_a_joiner": Configuration(3, 2, 1, 1, has_faulty_store=True, transfer_count=2),
     "restored_files_2_records": Configuration(4, 3, 0, 2, True, ROLLBACK, 3, detects_rollback=True),
     "retirement_2_records": Configuration(3, 3, 1, 2, max_retired_count=2),
 }
 
 
-def count_plain_readers(member_count, _has_stored_record):
-    return quorum.count_read_quorum(member_count)
+def find_missing_of_read_quorum(*arguments, find_missing=quorum.find_missing_readers):
+    return find_missing(*arguments[:-1], has_stored_record=True)
 
 
 def find_missing_readers_by_name(membership, heard, *_):
@@ -75,7 +72,7 @@ def is_majority(membership, confirmed_by, *_):
     return 2 * sum(member in confirmed_by for member in membership) > len(membership)
 
 
-def list_own_memberships(record, published, _transfers):
+def list_own_memberships(record, published):
     return (record.members,) if record in published else (record.members, *record.predecessors)
 
 
@@ -100,12 +97,17 @@ def test_rules_keep_the_invariants_in_a_large_configuration(name):
         ("find_missing_readers", find_missing_readers_by_name, "store_and_wipe", LOST_STEP),
         ("is_confirmation_quorum", is_majority, "disk", STALE_READ),
         ("is_confirmation_quorum", lambda *_: True, "two_sqlite_stores", STALE_READ),
-        ("count_required_readers", count_plain_readers, "lost_store_and_disk", LOST_STEP),
+        ("find_missing_readers", find_missing_of_read_quorum, "lost_store_and_disk", LOST_STEP),
+        (
+            "find_missing_readers",
+            find_missing_of_read_quorum,
+            "retired_machines_return",
+            STALE_READ,
+        ),
         ("breaks_read_quorum", lambda *_: False, "retirement_and_lost_store", LOST_STEP),
         ("find_missing_zone_readers", lambda *_: [], "zones_store_and_disk", STALE_READ),
-        ("list_holders", lambda *_: (), "transfers", STALE_READ),
         ("find_missing_witnesses", lambda *_: [], "store_and_restored_files", STALE_READ),
-        ("find_unreliable_voter", lambda *_: None, "lost_store_and_disk_of_2", LOST_STEP),
+        ("find_unreliable_voters", lambda *_: [], "lost_store_and_disk_of_2", LOST_STEP),
     ],
 )
 def test_search_catches_a_weakened_rule(monkeypatch, rule, replacement, name, violation):
@@ -122,29 +124,10 @@ def test_three_zones_keep_the_invariants_with_an_old_store_an_old_disk_and_two_r
 def test_absent_voter_of_a_replaced_membership_requires_the_other_zones():
     m = tuple(MachineId(f"m{index}", f"d{index}") for index in range(6))
     record = Record((1, 2), 0, m[2:5], (m[:3],), zone_members=(m[::3], m[1::3], m[2::3]))
-    missing = quorum.find_missing_zone_readers(record, (m[2:5], m[:3]), (m[0], *m[2:5]), ())
+    missing = quorum.find_missing_zone_readers(
+        record.zone_members, (m[2:5], m[:3]), (m[0], *m[2:5]), ()
+    )
     assert missing == ["m1", "m5"]
-
-
-@pytest.mark.slow
-def test_search_catches_a_transfer_that_disables_the_rule_for_zones(monkeypatch):
-    find_missing = quorum.find_missing_zone_readers
-
-    def find_missing_without_transfers(record, memberships, heard, retired, transfers):
-        return [] if transfers else find_missing(record, memberships, heard, retired)
-
-    monkeypatch.setattr(quorum, "find_missing_zone_readers", find_missing_without_transfers)
-    with pytest.raises(InvariantError, match=STALE_READ):
-        search_states(LARGE_CONFIGURATIONS["zones_transfer_store_and_disk"])
-
-
-def test_zone_members_that_transferred_their_votes_are_not_awaited_after_the_loss_of_a_zone():
-    m = tuple(MachineId(f"m{index}", f"d{index}") for index in range(6))
-    record = Record((1, 2), 0, m[:3], zone_members=(m[::3], m[1::3], m[2::3]))
-    arguments = record, (m[:3],), (m[1], m[2]), ()
-    transfers = [VoteTransfer(member.disk_id, 1, 1, m[0]) for member in m[4:]]
-    assert quorum.find_missing_zone_readers(*arguments, transfers[:1]) == ["m0", "m3", "m5"]
-    assert quorum.find_missing_zone_readers(*arguments, transfers) == []
 
 
 def test_search_catches_a_vote_for_every_machine_of_three_zones(monkeypatch):
@@ -164,12 +147,6 @@ def test_read_and_write_quorums_outlive_any_zone_of_any_sizes(zone_count):
 def test_three_equal_zones_have_the_most_voters_that_outlive_one():
     counts = [sum(voters.count_zone_voters([size] * 3)) for size in range(1, 7)]
     assert counts == [3, 3, 9, 12, 15, 15]
-
-
-def test_search_catches_a_leader_that_ignores_a_late_transfer(monkeypatch):
-    monkeypatch.setattr(model, "_ends_term", lambda *_: False)
-    with pytest.raises(InvariantError):
-        search_states(SMALL_CONFIGURATIONS["transfers_and_election"])
 
 
 def test_search_catches_a_membership_of_one_machine(monkeypatch):

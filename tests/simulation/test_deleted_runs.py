@@ -3,10 +3,11 @@
 import pytest
 from msgspec.structs import replace
 
-from exactring.storage.directories.machine_record import DeletedRun
+from exactring.storage.commit_record import DeletedRun
 from exactring.storage.directories.run_descriptions import MachineRuns
 from tests.simulation.disk import Disk
 from tests.simulation.scaling import kill_machines
+from tests.simulation.world import run_for
 from tests.support.simulation.correlated_faults import run_until_step
 from tests.support.simulation.head_evidence import (
     STEP_COUNT,
@@ -15,7 +16,12 @@ from tests.support.simulation.head_evidence import (
     restore_store,
     start_machines,
 )
-from tests.support.simulation.large_clusters import restart_coordinator
+from tests.support.simulation.large_clusters import (
+    get_leader,
+    list_voters,
+    read_saved_step,
+    restart_coordinator,
+)
 
 
 def delete_run(world, names, evidence="record"):
@@ -29,8 +35,8 @@ def delete_run(world, names, evidence="record"):
             disk.state = replace(disk.state, runs=runs)
 
 
-def resume_deleted_run(monkeypatch, machine_count, is_store_old=False, evidence="record"):
-    """Return the deleted run's id, and the ids of all answers with a step since the deletion."""
+def create_stale_copy(machine_count, evidence="record"):
+    """Return the world, its store as of the copy, and the last record of the deleted run."""
     world = create_small_world(machine_count)
     run_until_step(world, 20)
     names, store = sorted(world.workers), copy_store(world)
@@ -39,6 +45,12 @@ def resume_deleted_run(monkeypatch, machine_count, is_store_old=False, evidence=
     kill_machines(world, world.workers)
     deleted = world.published.record
     delete_run(world, names[1:], evidence)
+    return world, store, deleted
+
+
+def resume_deleted_run(monkeypatch, machine_count, is_store_old):
+    """Return the deleted run's id, and the ids of all answers with a step since the deletion."""
+    world, store, deleted = create_stale_copy(machine_count)
     check_status, run_ids = world._check_status, set()
 
     def record_run_id(host, highest_earlier_step, status):
@@ -52,10 +64,8 @@ def resume_deleted_run(monkeypatch, machine_count, is_store_old=False, evidence=
     else:
         restart_coordinator(world, is_store_lost=True)
     world.published = None  # the ledger is recomputed
-    if evidence != "record":
-        world._highest_read_step = -1  # World checks the steps of one run_id
     monkeypatch.setattr(world, "_check_status", record_run_id)
-    start_machines(world, names)
+    start_machines(world, sorted(world.workers))
     run_until_step(world, 40)
     restart_coordinator(world, is_store_lost=True)
     run_until_step(world, STEP_COUNT)
@@ -70,20 +80,30 @@ def test_deleted_run_keeps_its_id_and_its_step(monkeypatch, machine_count, is_st
 
 
 @pytest.mark.parametrize("machine_count", [3, 4, 5])
-@pytest.mark.parametrize(
-    ("is_store_old", "evidence"), [(False, None), (False, "other_job"), (True, "other_job")]
-)
-def test_new_run_begins_if_the_last_step_cannot_be_recomputed(
-    monkeypatch, machine_count, is_store_old, evidence
-):
-    run_id, run_ids = resume_deleted_run(monkeypatch, machine_count, is_store_old, evidence)
-    assert len(run_ids) == 1 and run_id not in run_ids
+def test_stale_copy_without_a_tombstone_resumes_only_after_retire(machine_count):
+    world, _, deleted = create_stale_copy(machine_count, evidence=None)
+    restart_coordinator(world, is_store_lost=True)
+    start_machines(world, names := sorted(world.workers))
+    run_for(world, 20)
+    assert read_saved_step(world) is None and world.published.record == deleted
+    assert get_leader(world).get_status(False).missing_machines == tuple(names[1:])
+    coordinator = world.coordinators["coordinator-0"]
+    assert not coordinator.retire_machines(names[1:])
+    world.published, world._highest_read_step = None, -1  # the operator accepts the older step
+    assert coordinator.retire_machines(names[1:], accepts_unknown_saves=True)
+    run_until_step(world, 40)
+    assert list_voters(world) == names  # their new disks are not retired
+    run_until_step(world, STEP_COUNT)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no disk has the last step")
-def test_run_that_an_earlier_release_deleted_keeps_its_id(monkeypatch):
-    run_id, run_ids = resume_deleted_run(monkeypatch, 3, evidence=None)
-    assert run_ids == {run_id}
+@pytest.mark.parametrize("machine_count", [3, 4, 5])
+def test_old_store_of_a_deleted_run_is_refused_without_its_last_revision(machine_count):
+    world, store, deleted = create_stale_copy(machine_count, evidence="other_job")
+    restore_store(world, store)
+    start_machines(world, world.workers)
+    with pytest.raises(AssertionError, match=f"exported at step {deleted.step} .* and deleted"):
+        run_for(world, 20)  # World raises the failure of a job
+    assert world.published.record == deleted
 
 
 @pytest.mark.parametrize(("is_store_lost", "empty_disk_count"), [(True, 1), (False, 2)])

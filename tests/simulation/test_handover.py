@@ -198,7 +198,6 @@ def test_failed_job_stays_readable_after_most_voters_leave_at_once():
     assert_two_copies(world)
 
 
-@pytest.mark.xfail(strict=True, reason="it looks like a shutdown")
 def test_failed_job_stays_readable_after_most_voters_leave_in_turn():
     world = create_world(5, replicas=2, overflow_step=30)
     world.clock.run_until(60, lambda: world.final_status)
@@ -230,18 +229,19 @@ def test_machines_that_are_replaced_while_the_job_is_stopped_hand_over_their_vot
 
 
 @pytest.mark.parametrize("machine_count", [3, 5])
-def test_reads_during_a_shutdown_are_confirmed_and_remove_no_voter(machine_count):
+def test_reads_during_a_shutdown_are_confirmed_and_keep_three_voters(machine_count):
     world = create_world(machine_count, until_step=20, is_exclusive=False)
     destroy_machines(world, list(world.workers)[machine_count:])
     world.clock.run_until(60, lambda: world.stopped_status)
     run_for(world, 15)
     voters = list_voters(world)
     assert len(voters) == machine_count
-    for name in voters[: machine_count // 2]:
+    for index, name in enumerate(voters[:-2]):
         terminate_machines(world, [name])
         world.stopped_status = None
         run_for(world, 2)
-        assert (list_voters(world), world.stopped_status.saved_step) == (voters, 20)
+        expected = voters[min(index + 1, machine_count - 3) :]
+        assert (list_voters(world), world.stopped_status.saved_step) == (expected, 20)
 
 
 @pytest.mark.parametrize("leaving_count", [1, 3])

@@ -5,9 +5,7 @@ import dataclasses
 import pytest
 from msgspec.structs import replace
 
-from exactring.cluster.consensus.vote_transfers import build_next_transfer
 from exactring.job.spec import Exclusion
-from exactring.storage.commit_record import MachineId, VoteTransfer
 from tests.simulation.disk import Disk
 from tests.simulation.scaling import kill_machines
 from tests.simulation.world import run_for
@@ -111,19 +109,39 @@ def test_two_outdated_voters_of_three_zones_are_no_quorum_without_the_other_mach
     check_leader_waits(world, names)
 
 
-@pytest.mark.parametrize("has_vote_returned", [False, True])
-def test_vote_transfer_between_outdated_voters_of_three_zones_makes_no_quorum(has_vote_returned):
-    world = create_world(6, STEP_COUNT, zones="abc")
-    names, store = roll_back_voter_change(world)
-    disks = [world.disks[name] for name in names]
-    holder, voter = (MachineId(name, world.disks[name].disk_id) for name in names)
-    transfer = VoteTransfer(voter.disk_id, disks[1].state.promised_epoch, 1, holder)
-    if has_vote_returned:  # as after a rolling restart
-        transfer = build_next_transfer(transfer, voter)
-    for disk in disks:
-        disk.state = replace(disk.state, vote_transfers=(transfer,))
-    restore_store(world, store)
-    check_leader_waits(world, names)
+@pytest.mark.parametrize("retired_count", [6, 7])
+def test_retired_machines_are_no_quorum_after_the_loss_of_the_store(retired_count):
+    world = create_small_world(8)
+    run_until_step(world, 20)
+    names = list_voters(world)
+    kill_machines(world, retired_names := names[:retired_count])
+    for _ in retired_names:
+        world.add_machine()
+    run_for(world, 3)
+    retire_machines(world, retired_names)
+    run_until_step(world, 60)
+    kill_machines(world, world.workers)
+    restart_coordinator(world, is_store_lost=True)
+    start_machines(world, retired_names)
+    run_for(world, 20)
+    assert read_saved_step(world) is None
+    assert get_leader(world).get_status(False).missing_machines == tuple(names[retired_count:])
+    start_machines(world, world.workers)
+    run_until_step(world, STEP_COUNT)
+
+
+@pytest.mark.parametrize("is_store_lost", [False, True])
+def test_only_a_leader_without_a_store_needs_the_retirement_of_one_lost_voter(is_store_lost):
+    world = create_small_world(8)
+    run_until_step(world, 20)
+    destroy_machines(world, names := list_voters(world)[:1])
+    restart_coordinator(world, is_store_lost)
+    run_for(world, 20)
+    assert (read_saved_step(world) is None) == is_store_lost
+    if is_store_lost:
+        assert "Every voter is needed" in get_leader(world).get_status(False).reason
+        assert world.coordinators["coordinator-0"].retire_machines(names)
+    run_until_step(world, STEP_COUNT)
 
 
 def test_store_that_is_older_than_a_voter_does_not_vouch_for_an_old_disk():

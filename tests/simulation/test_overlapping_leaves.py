@@ -109,10 +109,7 @@ def test_replacements_take_the_votes_of_a_stopped_job_after_a_change_of_leader()
     assert set(list_voters(world)) == set(new_names)
 
 
-@pytest.mark.parametrize(
-    "group_size",
-    [3, pytest.param(1, marks=pytest.mark.xfail(strict=True, reason="it looks like a shutdown"))],
-)
+@pytest.mark.parametrize("group_size", [3, 1])
 def test_paused_job_resumes_with_replacements_after_most_voters_have_left(group_size):
     world = create_world(6, step_count=2000, min_workers=6)
     run_until_step(world, 20)
@@ -128,24 +125,40 @@ def test_paused_job_resumes_with_replacements_after_most_voters_have_left(group_
     assert world.published.record.step > step + 10
 
 
-@pytest.mark.parametrize(
-    "joins_first",
-    [
-        True,
-        pytest.param(False, marks=pytest.mark.xfail(strict=True, reason="they keep their votes")),
-    ],
-)
-def test_stopped_job_is_readable_with_replacements_after_most_voters_have_left(joins_first):
-    world = create_stopped_world(5)
-    names = list_voters(world)[:3]
+@pytest.mark.parametrize("group_size", [1, 3])
+@pytest.mark.parametrize("machine_count", [5, 6])
+@pytest.mark.parametrize("joins_first", [False, True])
+def test_stopped_job_needs_no_released_disk_after_most_voters_have_left(
+    monkeypatch, joins_first, machine_count, group_size
+):
+    world, released_names = create_stopped_world(machine_count), set()
+    names, send_to_worker = list_voters(world)[:3], Connection.send_to_worker
+
+    def record_release(connection, message):
+        if message == protocol.Release(is_handed_over=True):
+            released_names.update(n for n in names if connection._worker in world.workers[n])
+        send_to_worker(connection, message)
+
+    def terminate_voters():
+        for start in range(0, 3, group_size):
+            for name in names[start : start + group_size]:
+                for worker in world.workers[name]:
+                    worker.terminate(NOTICE_S)
+            run_for(world, NOTICE_S + 1)
+
+    monkeypatch.setattr(Connection, "send_to_worker", record_release)
     if not joins_first:
-        terminate_machines(world, names)
+        terminate_voters()
     for _ in names:
         world.add_machine()
     run_for(world, 5)
     if joins_first:
-        terminate_machines(world, names)
-    restart_coordinator(world)
+        terminate_voters()
+    kept_count = 0 if joins_first or machine_count == 6 else group_size
+    assert released_names == set(names[: 3 - kept_count])
+    for name in sorted(set(names) - released_names):
+        world.start_workers(name)
+    restart_coordinator(world, is_store_lost=True)
     run_for(world, 10)
     assert read_saved_step(world) == 20
 

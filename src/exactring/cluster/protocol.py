@@ -18,7 +18,6 @@ from exactring.storage.commit_record import (
     Natural,
     Retention,
     Shard,
-    VoteTransfer,
 )
 from exactring.storage.directories.machine_record import Peer as Peer
 from exactring.storage.directories.run_descriptions import MachineRuns
@@ -130,7 +129,6 @@ class MachineState(Message, frozen=True, kw_only=True):
     # The chunk files' size by step, without old archives. Answers a Probe, or if space is low.
     step_byte_counts: dict[int, Natural] = {}
     file_system_id: str | None = None  # equal on the machines that share free_byte_count
-    vote_transfers: tuple[VoteTransfer, ...] = ()
     is_restored: bool = False  # the directory was copied or restored since its last publication
 
 

@@ -13,7 +13,6 @@ from exactring.cluster.consensus.acceptance import (
     accepts_commit,
     find_commit_defect,
 )
-from exactring.cluster.consensus.vote_transfers import merge_transfers
 from exactring.cluster.protocol import (
     Commit,
     MachineState,
@@ -21,10 +20,7 @@ from exactring.cluster.protocol import (
 )
 from exactring.job.hashes import hash_job
 from exactring.storage.commit_defects import CommitDefect
-from exactring.storage.commit_record import (
-    CommitRecord,
-    VoteTransfer,
-)
+from exactring.storage.commit_record import CommitRecord
 from exactring.storage.directories.file_systems import read_file_system_id
 from exactring.storage.directories.history import HistoryStore
 from exactring.storage.directories.history_reader import HistoryDelta
@@ -69,24 +65,6 @@ class Replica(HistoryStore):
             else {},
             file_system_id=read_file_system_id(self._history_directory.stat().st_dev),
         )
-
-    def read_vote_transfers(self) -> tuple[VoteTransfer, ...]:
-        return _describe_state(self._state_file.read_state()).vote_transfers
-
-    def store_vote_transfers(self, transfers: Iterable[VoteTransfer]) -> bool:
-        """Return whether any of transfers was new."""
-        with wait_for_lock(self._lock_path):
-            state = self._state_file.read_state()
-            if is_new := (merged := _add_transfers(state, transfers)) != _add_transfers(state, ()):
-                self._state_file.write_records(state, merged)
-        return is_new
-
-    def release_vote(self, transfer: VoteTransfer) -> None:
-        """Store transfer, and refuse the promised leader, which would count the vote here."""
-        with wait_for_lock(self._lock_path):
-            state = self._state_file.read_state()
-            released = replace(_add_transfers(state, [transfer]), promised_leader_id="")
-            self._state_file.write_records(state, released)
 
     def _count_step_bytes(self, record: CommitRecord | None) -> dict[int, int]:
         archives = set(record.archives).difference(record.recent_saves) if record else ()
@@ -170,11 +148,6 @@ def _spool_linked_entries(blocks: Iterable[bytes], last_step: int, spool: Ledger
     return True
 
 
-def _add_transfers(state: HistoryState, transfers: Iterable[VoteTransfer]) -> HistoryState:
-    merged = merge_transfers((*transfers, *state.vote_transfers), [state.published])
-    return replace(state, vote_transfers=merged)
-
-
 def _describe_state(state: HistoryState) -> MachineState:
     return MachineState(
         promised_epoch=state.promised_epoch,
@@ -182,5 +155,4 @@ def _describe_state(state: HistoryState) -> MachineState:
         settings_hash=state.settings_hash,
         record=state.record,
         published=state.published,
-        vote_transfers=merge_transfers(state.vote_transfers, [state.published]),
     )

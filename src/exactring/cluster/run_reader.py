@@ -17,7 +17,7 @@ from exactring.cluster.client import (
 )
 from exactring.cluster.consensus.quorum import (
     ROLLBACK_TOLERANT_MEMBER_COUNT,
-    count_required_readers,
+    count_read_quorum,
 )
 from exactring.cluster.status import Status
 from exactring.compat.run_packages import RecordConverter
@@ -301,7 +301,9 @@ class DirectoryReader:
         record = published.record
         mirrored = _ReadableCopy(self._coordinator_directory).read_published_record()
         voter_count = sum(member.name in records for member in record.members)
-        has_quorum = voter_count >= count_required_readers(len(record.members), False)
+        member_count = len(record.members)
+        is_small = member_count < ROLLBACK_TOLERANT_MEMBER_COUNT
+        has_quorum = voter_count >= (member_count if is_small else count_read_quorum(member_count))
         is_newest = has_quorum and all(item.step <= record.step for item in records.values())
         is_mirrored = mirrored is not None and mirrored.step == record.step
         return _StoredHistory(published, (is_mirrored or is_newest) and record.lost_head is None)

@@ -22,15 +22,6 @@ class MachineId(Struct, frozen=True, order=True):
 Membership = tuple[MachineId, ...]
 
 
-class VoteTransfer(Struct, frozen=True):
-    """holder votes for a machine that left while the run was inactive, and so had no leader."""
-
-    voter_disk_id: str
-    epoch: Natural  # the voter's promise when it left; records of later epochs are not affected
-    number: Natural  # counts the transfers of this vote
-    holder: MachineId
-
-
 class RestoreMarker(Struct, frozen=True):
     """A file of directories/restore_markers.py."""
 
@@ -96,6 +87,40 @@ class Retention(Struct, frozen=True):
     steps: tuple[Natural, ...]  # those that the record names
 
 
+class DeletedRun(Struct, frozen=True, order=True):
+    """A tombstone: the last published step of an exported run that a machine has deleted."""
+
+    step: Natural
+    chain_hash: Hash
+    job_hash: Hash
+    finished_job_hashes: tuple[Hash, ...] = ()  # its revisions, if it has reached its last step
+
+
+class RetainedRun(Struct, frozen=True, kw_only=True, omit_defaults=True):
+    """The head and the voters of a run, as the record of another run lists them."""
+
+    run_id: str
+    settings_hash: Hash
+    job_hashes: Annotated[tuple[Hash, ...], Meta(min_length=1)]
+    step: Natural
+    chain_hash: Hash
+    record_order: tuple[Natural, Natural]  # of the run's own record with that head
+    holders: Membership = ()  # the voters of that record, unless the run was exported
+    is_finished: bool = False
+    deletion: DeletedRun | None = None
+    # The rest is as in CommitRecord. An adopted run takes it from the listing record, and has
+    # only the predecessors of which no write quorum is known to have stored the adoption.
+    order: tuple[Natural, Natural] = (0, 0)
+    members: Membership = ()
+    predecessors: tuple[Membership, ...] = ()
+    zone_members: tuple[Membership, ...] = ()
+    retired_disk_ids: tuple[str, ...] = ()
+
+    @property
+    def is_adopted(self) -> bool:
+        return not self.members
+
+
 class CommitRecord(Struct, frozen=True, kw_only=True):
     run_id: str
     epoch: Natural
@@ -110,6 +135,7 @@ class CommitRecord(Struct, frozen=True, kw_only=True):
     zone_members: tuple[Membership, ...] = ()
     retired_disk_ids: tuple[str, ...] = ()
     blames: tuple[Blame, ...] = ()
+    retained_runs: tuple[RetainedRun, ...] = ()  # the other runs of the machines, oldest first
     settings_hash: Hash
     job_hashes: Annotated[
         tuple[Hash, ...], Meta(min_length=1)

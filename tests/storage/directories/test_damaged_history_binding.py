@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from exactring.cluster.machine.handover.sender import CopySender
 from exactring.storage.directories import run_deletion, run_switch
 from exactring.storage.directories.history import HistoryStore
-from exactring.storage.directories.machine_record import RunEntry, update_run_entry
+from exactring.storage.directories.machine_record import RunEntry, Votes, update_run_entry
 from exactring.storage.directories.stored_runs import describe_runs, store_run_summary
 from tests.support.backups import flip_bit
 from tests.support.cli.run_switching import store_exported_run, switch_twice
@@ -90,7 +90,8 @@ def test_damaged_inactive_run_can_be_switched_back_to(tmp_path, pattern):
     run_switch.finish_switch(tmp_path)
     runs = describe_runs(tmp_path)
     damage_history(next(tmp_path.glob("runs/*")), pattern)
-    assert runs.inactive and describe_runs(tmp_path) == runs
+    votes = Votes() if pattern == "state.json" else runs.votes  # a damaged state has no vote
+    assert runs.inactive and describe_runs(tmp_path) == replace(runs, votes=votes)
 
 
 @pytest.mark.parametrize("is_restarted", [False, True])

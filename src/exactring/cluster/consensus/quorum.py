@@ -2,8 +2,7 @@
 
 from collections.abc import Collection, Iterable
 
-from exactring.cluster.consensus.vote_transfers import list_holders
-from exactring.storage.commit_record import CommitRecord, MachineId, Membership, VoteTransfer
+from exactring.storage.commit_record import CommitRecord, MachineId, Membership
 
 ROLLBACK_TOLERANT_MEMBER_COUNT = 5
 
@@ -21,15 +20,6 @@ def count_read_quorum(member_count: int) -> int:
     return member_count // 2 + (2 if member_count >= ROLLBACK_TOLERANT_MEMBER_COUNT else 1)
 
 
-def count_required_readers(member_count: int, has_stored_record: bool) -> int:
-    """Return the read quorum, or all of a small membership if the store has no published record.
-
-    The store's record is what exposes a rolled-back disk among fewer than five members.
-    """
-    is_small = member_count < ROLLBACK_TOLERANT_MEMBER_COUNT
-    return member_count if is_small and not has_stored_record else count_read_quorum(member_count)
-
-
 def find_missing_readers(
     membership: Membership,
     heard: Collection[MachineId],
@@ -39,15 +29,14 @@ def find_missing_readers(
     """Return the members that a new leader still waits for; none if heard is a read quorum.
 
     A machine with a new disk has no vote. It only shows that waiting for the old disk is useless
-    once every other member has answered. has_stored_record says whether the control store has a
-    published record. Without one, retired members may have been most of the last write quorum, so
-    they do not lower the number of readers.
+    once every other member has answered. has_stored_record says whether the control store has the
+    last published record. Without it every member is needed, because any read quorum may consist
+    of machines that were retired since.
     """
     members = _exclude_retired(membership, retired_disk_ids)
-    member_count = len(members if has_stored_record else membership)
     disk_ids = {machine.disk_id for machine in heard}
     heard_count = sum(member.disk_id in disk_ids for member in members)
-    if heard_count >= count_required_readers(member_count, has_stored_record):
+    if has_stored_record and heard_count >= count_read_quorum(len(members)):
         return []
     return _list_absent(members, heard)
 
@@ -68,49 +57,44 @@ def find_missing_witnesses(
     return _list_absent(members, heard) if is_small and has_restored else []
 
 
-def find_unreliable_voter(
+def find_unreliable_voters(
     membership: Membership,
     heard: Collection[MachineId],
     retired_disk_ids: Collection[str],
     restored_disk_ids: Collection[str],
     records: Iterable[CommitRecord],
-) -> str | None:
-    """Return the one of two members that has answered with a new or restored disk.
+) -> list[str]:
+    """Return the members with new or restored disks that may have replaced the others.
 
-    It was a write quorum, so only the store's record shows whether the other was replaced. Two
-    restored disks are a cluster that was moved. If one of records, which the machines have, shows
-    that there were more members, the fault model requires the leader to proceed.
+    They were a write quorum, so only the store's record shows whether they did. Restored disks on
+    all members are a cluster that was moved. If one of records, which the machines have, shows
+    that there were more than two members, the fault model requires surviving one such disk.
     """
-    if any(len(record.members) > 2 for record in records):
-        return None
-    intact = {machine.disk_id for machine in heard}.difference(restored_disk_ids)
     members = _exclude_retired(membership, retired_disk_ids)
-    names = [member.name for member in members if member.disk_id not in intact]
-    return names[0] if (len(members), len(names)) == (2, 1) else None
+    disk_ids = {machine.disk_id for machine in heard}
+    names = [member.name for member in members if member.disk_id not in disk_ids]
+    if len(names) >= max(2, count_write_quorum(len(members))):
+        return names
+    if any(len(record.members) > 2 for record in records):
+        return []
+    names += [member.name for member in members if member.disk_id in restored_disk_ids]
+    return names if (len(members), len(names)) == (2, 1) else []
 
 
 def find_missing_zone_readers(
-    record: CommitRecord,
+    zone_members: Iterable[Membership],
     memberships: Iterable[Membership],
     heard: Collection[MachineId],
     retired_disk_ids: Collection[str],
-    transfers: Collection[VoteTransfer] = (),
 ) -> list[str]:
     """Return whom a new leader waits for, besides a read quorum, if zones leave few voters.
 
     With a voter of memberships absent, one rolled-back disk can hide a change of voters. Every
-    membership has a voter in each zone, so the machines of all zones but one reveal it. A machine
-    whose vote one of transfers has moved to another has left, and is not awaited.
+    membership has a voter in each zone, so the machines of all zones but one reveal it.
     """
     if not any(_list_absent(_exclude_retired(m, retired_disk_ids), heard) for m in memberships):
         return []
-    departed = {
-        member.disk_id
-        for zone in record.zone_members
-        for member, holder in zip(zone, list_holders(zone, record.epoch, transfers), strict=True)
-        if holder.disk_id != member.disk_id
-    }
-    zones = [_exclude_retired(zone, {*retired_disk_ids, *departed}) for zone in record.zone_members]
+    zones = [_exclude_retired(zone, retired_disk_ids) for zone in zone_members]
     absent = [names for zone in zones if (names := _list_absent(zone, heard))]
     count = sum(map(len, zones))
     has_quorum = count - sum(map(len, absent)) >= count_read_quorum(count)
@@ -175,21 +159,18 @@ def choose_newest_record(
 
 
 def list_live_memberships(
-    record: CommitRecord,
-    published: Collection[CommitRecord],
-    transfers: Collection[VoteTransfer] = (),
+    record: CommitRecord, published: Collection[CommitRecord]
 ) -> tuple[Membership, ...]:
     """Return the memberships in which a successor of record may have been published.
 
     A rolled-back disk forgets its promise, so an abandoned record can outrank a later publication.
     The members of the newest publication therefore count even if record does not name them.
     """
-    memberships = [(record.members, record.epoch)]
+    memberships = [record.members]
     if record not in published:
         newest_published = sorted(published, key=lambda item: item.order)[-1:]
-        memberships += [(members, record.epoch) for members in record.predecessors]
-        memberships += [(item.members, item.epoch) for item in newest_published]
-    return tuple(dict.fromkeys(list_holders(*item, transfers) for item in memberships))
+        memberships += [*record.predecessors, *(item.members for item in newest_published)]
+    return tuple(dict.fromkeys(memberships))
 
 
 def list_predecessors(

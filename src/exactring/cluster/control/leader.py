@@ -10,7 +10,6 @@ from weakref import WeakSet
 from exactring.cluster import protocol
 from exactring.cluster.control import events, reporting
 from exactring.cluster.control.commit.blob_transfer import BlobLoader
-from exactring.cluster.control.commit.deleted_runs import DeletedRuns
 from exactring.cluster.control.commit.discovery import Head, has_longer_ledger
 from exactring.cluster.control.commit.history_copies import HistoryCopies
 from exactring.cluster.control.commit.history_repair import HistoryRepair
@@ -37,7 +36,6 @@ from exactring.job.layout import Layout
 from exactring.storage.commit_record import (
     CommitRecord,
     History,
-    LostHead,
     MachineId,
     find_first_missing_step,
 )
@@ -60,7 +58,6 @@ class Leader:
         self._roster = Roster(context)
         self._state = TermState(context, self._roster)
         self._discovery = self._state.discovery
-        self._deleted_runs = DeletedRuns(context, self._roster)
         self._reads = ReadConfirmer(context, self._roster)
         self._repair = Repair(context, self._roster)
         self._handover = Handover(self._state)
@@ -146,7 +143,7 @@ class Leader:
         return needs_absent_machines(self._state)
 
     def list_machine_names(self) -> list[str]:
-        return sorted({machine.name for machine in self._state.list_known_machines()})
+        return sorted({machine.name for machine in self._state.list_retirable_machines()})
 
     def find_retirement_problem(self, names: tuple[str, ...]) -> str | None:
         """Return why retiring names needs accepts_unknown_saves, or None if it does not."""
@@ -160,8 +157,12 @@ class Leader:
         )
 
     def find_machines(self, names: tuple[str, ...]) -> set[MachineId]:
-        known, name_set = self._state.list_known_machines(), set(names)
-        return {machine for machine in known if machine.name in name_set}
+        """A machine that has replaced the disk for which discovery waits keeps its new disk."""
+        known, name_set = self._state.list_retirable_machines(), set(names)
+        voters = {voter for members in self._discovery.memberships for voter in members}
+        awaited = map(self._roster.machines.get, self._discovery.missing_machines)
+        replacements = {machine.id for machine in awaited if machine} - voters
+        return {machine for machine in known if machine.name in name_set} - replacements
 
     def _find_disk_ids(self, names: tuple[str, ...]) -> set[str]:
         return {machine.disk_id for machine in self.find_machines(names)}
@@ -266,15 +267,7 @@ class Leader:
     def _check_machine(self, machine: Machine, state: protocol.MachineState) -> None:
         if self._state.publisher and state.record and state.record.run_id != self._discovery.run_id:
             self._state.publisher.check_record()
-        self._deleted_runs.record_deletions(state)
         self._discovery.check_state(machine, state)
-        is_before_first_record = self._state.publisher and not self.published
-        if (
-            is_before_first_record
-            and machine.workers
-            and self._discovery.has_unknown_transfer(state)
-        ):
-            self._context.actions.append(events.Resign(f"{machine.id.name} knows of a moved vote"))
         if self._state.publisher is None or state.published is None or not machine.workers:
             return
         latest = self._state.publisher.latest
@@ -308,7 +301,9 @@ class Leader:
         context.log("retired", machines=list(names))
         self._connected_at_s = context.now_s
         for name in sorted(self._roster.machines.keys() & names):
-            self._roster.refuse(self._roster.machines[name], f"machine {name} was retired")
+            if (machine := self._roster.machines[name]).id.disk_id in context.retired_disk_ids:
+                self._roster.refuse(machine, f"machine {name} was retired")
+        self._discovery.catalog.repeat_adoptions()
         if self._state.publisher:
             self._state.publisher.update_record()
 
@@ -383,9 +378,11 @@ class Leader:
         except (InputError, MismatchError) as error:
             context.fail(error.exit_code, str(error))
             return
-        publisher = Publisher(context, self._roster, Head(history, head.memberships), run_id)
-        if publisher.latest:
-            self._continue_deleted_run(publisher, publisher.latest.record, head)
+        catalog = self._discovery.catalog
+        catalog.set_head(run_id, self._discovery.newest)
+        publisher = Publisher(
+            context, self._roster, Head(history, head.memberships), run_id, catalog
+        )
         stopped_at_unix_s = head.history.record.stopped_at_unix_s if head.history else None
         if stopped_at_unix_s is not None and self._state.stopped_at_unix_s is None:
             # Only a stop that the store has lost is ordered by comparing clocks.
@@ -403,16 +400,6 @@ class Leader:
         self._state.publisher = publisher
         self._state.recovery = Recovery(context, self._roster, publisher)
         context.log("leader_elected", epoch=context.epoch)
-
-    def _continue_deleted_run(self, publisher: Publisher, record: CommitRecord, head: Head) -> None:
-        if (last := self._deleted_runs.find_last_step(record)) is None:
-            may_have_later_step = self._deleted_runs.may_have_later_step(record, head.memberships)
-            if may_have_later_step and not self._discovery.accepts_unknown_saves:
-                publisher.update_record(resumed_run_id=self._context.term.leader_id)
-        elif last.step > record.head_step and last.job_hash == record.job_hashes[-1]:
-            publisher.update_record(lost_head=LostHead(last.step, last.chain_hash))
-        elif last.step > record.head_step:
-            publisher.update_record(resumed_run_id=self._context.term.leader_id)
 
     def _advance_training(self, publisher: Publisher, recovery: Recovery) -> None:
         latest, stopped_at_unix_s = publisher.latest, self._state.stopped_at_unix_s

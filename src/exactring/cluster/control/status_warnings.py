@@ -1,5 +1,6 @@
 """What the status adds to its reason, because the state alone would look healthier than it is."""
 
+from exactring.cluster.control.commit.discovery import EXPECTED_MACHINE_WAIT
 from exactring.cluster.control.health.stalls import format_names
 from exactring.cluster.control.roster import STALL_LIMIT
 from exactring.cluster.control.term_state import TermState
@@ -18,7 +19,8 @@ def add_warnings(term: TermState, state: State, reason: str | None) -> str | Non
         for name, host in term.roster.list_name_conflicts()[:MAX_NAMED_CONFLICTS]
     )
     low_space = _describe_low_space(term) if state == "running" else None
-    return "; ".join(filter(None, (reason, low_space, *conflicts))) or None
+    adoption = _describe_blocked_adoption(term) if state == "running" else None
+    return "; ".join(filter(None, (reason, low_space, adoption, *conflicts))) or None
 
 
 def _describe_low_space(term: TermState) -> str | None:
@@ -28,6 +30,20 @@ def _describe_low_space(term: TermState) -> str | None:
         f"no room for a spare save on {format_names(list(names))}, so losing all holders of a "
         "chunk may recompute from the backup or step 0"
     )
+
+
+def _describe_blocked_adoption(term: TermState) -> str | None:
+    context = term.context
+    if context.now_s < context.started_at_s + EXPECTED_MACHINE_WAIT * context.timeout_s:
+        return None
+    for run in term.discovery.catalog.runs:
+        names = {m.name for m in run.members if m.name not in term.roster.machines}
+        if names and run.holders:
+            return (
+                f"the votes of the inactive run {run.run_id} cannot move until "
+                f"{format_names(sorted(names))} return or are retired"
+            )
+    return None
 
 
 def _trains_without_quorum(term: TermState) -> bool:

@@ -56,3 +56,9 @@ class TermState:
             known = list({machine.disk_id: machine for machine in known}.values())
         connected = {machine.id.disk_id: machine.id for machine in self.roster.machines.values()}
         return [*connected.values(), *(m for m in known if m.disk_id not in connected)]
+
+    def list_retirable_machines(self) -> list[MachineId]:
+        """Return the known machines, and the absent voters that prevent an adoption."""
+        voters = self.discovery.catalog.list_unadopted_voters() if self.publisher else []
+        absent = (voter for voter in voters if voter.name not in self.roster.machines)
+        return [*self.list_known_machines(), *absent]

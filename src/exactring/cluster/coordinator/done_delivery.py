@@ -16,7 +16,7 @@ JOIN_TIMEOUT_FACTOR = 0.5
 
 _logger = logging.getLogger(__name__)
 
-WorkerId = tuple[MachineId, int]  # with the worker index
+WorkerId = tuple[str, int]  # machine name and worker index; a run switch changes the disk id
 
 
 class DoneDelivery:
@@ -34,8 +34,8 @@ class DoneDelivery:
     def observe_message(self, connection_id: int, message: protocol.WorkerMessage | None) -> None:
         now_s = time.monotonic()
         if isinstance(message, protocol.Hello):
-            self._worker_ids[connection_id] = message.machine, message.worker_index
-            self._heard_at_s[message.machine, message.worker_index] = now_s
+            self._worker_ids[connection_id] = message.machine.name, message.worker_index
+            self._heard_at_s[message.machine.name, message.worker_index] = now_s
             if message.machine not in self._machine_ids:
                 self._machine_ids.add(message.machine)
                 self._joined_at_s = now_s
@@ -61,5 +61,5 @@ class DoneDelivery:
             if not is_joining and all(now_s > t + timeout_s for t in self._heard_at_s.values()):
                 break
             await asyncio.sleep(TICK_INTERVAL_S)
-        if names := sorted({machine.name for machine, _ in self._heard_at_s}):
+        if names := sorted({name for name, _ in self._heard_at_s}):
             _logger.info("machines %s did not acknowledge the end of the job", names)

@@ -3,7 +3,7 @@
 from msgspec import Struct
 
 from exactring.cluster.protocol import Peer
-from exactring.storage.commit_record import Hash, Natural, Retention, VoteTransfer
+from exactring.storage.commit_record import Hash, Natural, Retention
 
 ChunkKey = tuple[Natural, bytes]  # chunk index and state hash
 MAX_FRAME_BYTES = 1 << 32  # a history has the whole ledger and every archive's manifest
@@ -23,7 +23,6 @@ class RunListing(Struct, frozen=True):
     chunks: dict[Natural, set[ChunkKey]] = {}  # by step
     disk_id: str = ""  # of the machine in that run
     promise: tuple[Natural, str] = (0, "")
-    vote_transfers: tuple[VoteTransfer, ...] = ()
     deleted_step: Natural | None = None  # the last one, if the machine has deleted the run
 
 
@@ -62,7 +61,6 @@ class HistoryOffer(Struct, frozen=True, tag=True):
     order: tuple[int, int]
     is_published: bool
     promise: tuple[Natural, str]  # epoch and leader id
-    vote_transfers: tuple[VoteTransfer, ...]
     file_hashes: frozenset[str] = frozenset()  # of the sender's intact manifests and revision files
 
 

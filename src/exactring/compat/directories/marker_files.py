@@ -10,8 +10,8 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from exactring.storage.checksummed_json import decode_value
+from exactring.storage.commit_record import DeletedRun
 from exactring.storage.directories.machine_record import (
-    DeletedRun,
     MachineRecord,
     PeerList,
     RunEntry,

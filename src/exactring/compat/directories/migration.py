@@ -8,6 +8,7 @@ from pathlib import Path
 
 from exactring.compat.directories.cached_bitmaps import rename_cached_bitmaps
 from exactring.compat.directories.marker_files import convert_marker_files
+from exactring.compat.directories.vote_transfers import convert_vote_transfers
 
 
 def migrate_directory(directory: Path, delete_caches: Callable[[], None]) -> None:
@@ -18,3 +19,4 @@ def migrate_directory(directory: Path, delete_caches: Callable[[], None]) -> Non
     """
     rename_cached_bitmaps(directory)  # first, so that delete_caches finds them
     convert_marker_files(directory, delete_caches)
+    convert_vote_transfers(directory)

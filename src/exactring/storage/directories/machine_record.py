@@ -9,7 +9,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from exactring.errors import InputError
-from exactring.storage.commit_record import Hash, MachineId, Natural
+from exactring.storage.commit_record import DeletedRun, Hash, MachineId, Natural, RetainedRun
 from exactring.storage.directories.mirrored_file import MirroredFile
 from exactring.storage.directories.run_paths import DIRECTORY_VERSION, split_run_path
 
@@ -31,13 +31,12 @@ class RunEntry(Struct, frozen=True):
     trained_epoch: int = -1  # the promised epoch when this machine last began to train
 
 
-class DeletedRun(Struct, frozen=True, order=True):
-    """The last published step of an exported run."""
+class Votes(Struct, frozen=True):
+    """What a machine has promised and stored in runs other than its current one."""
 
-    step: Natural
-    chain_hash: Hash
-    job_hash: Hash
-    finished_job_hashes: tuple[Hash, ...] = ()  # its revisions, if it has reached its last step
+    promised_epoch: Natural = 0
+    disk_ids: tuple[str, ...] = ()  # under which records of those runs name it
+    runs: tuple[RetainedRun, ...] = ()
 
 
 class RunSwitch(Struct, frozen=True):
@@ -66,6 +65,7 @@ class MachineRecord(Struct, frozen=True, kw_only=True):
     current_run: RunEntry = RunEntry()
     inactive_runs: dict[str, RunEntry] = {}  # by the name of the run's directory
     deleted_runs: dict[str, DeletedRun] = {}  # by run id
+    votes: Votes = Votes()  # of the runs whose directories are gone
     switch: RunSwitch | None = None  # requested, and not yet complete
     generation: tuple[str, Natural] | None = None  # a run id, and the highest that a worker began
     worker_ports: dict[int, int] = {}  # by worker index
@@ -153,6 +153,7 @@ def _assert_monotonicity(previous: MachineRecord, record: MachineRecord) -> None
     for run_id, run in previous.deleted_runs.items():
         assert run_id in record.deleted_runs, f"deleted_runs loses {run_id=}"
         assert record.deleted_runs[run_id].step >= run.step, f"the step of {run_id=} decreases"
+    assert record.votes.promised_epoch >= previous.votes.promised_epoch, "promised_epoch decreases"
     if previous.generation and record.generation and previous.generation[0] == record.generation[0]:
         assert record.generation >= previous.generation, f"{previous.generation=} decreases"
     if previous.switch and previous.switch.is_previous_moved:

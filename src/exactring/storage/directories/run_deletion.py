@@ -10,15 +10,16 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
+from exactring.storage.commit_record import DeletedRun
 from exactring.storage.directories.blobs import DamagedHistoryError
 from exactring.storage.directories.history import HistoryStore
 from exactring.storage.directories.machine_record import (
-    DeletedRun,
     MachineRecord,
     update_machine_record,
 )
 from exactring.storage.directories.run_paths import list_run_directories
-from exactring.storage.directories.stored_runs import build_run_summary, is_run_exported
+from exactring.storage.directories.stored_runs import add_votes, build_run_summary, is_run_exported
+from exactring.storage.retained_runs import merge_runs
 
 _logger = logging.getLogger(__name__)
 
@@ -43,11 +44,13 @@ def free_exported_runs(directory: Path, next_name: str | None) -> None:
 
 def delete_superseded_runs(previous: Path, is_next_run_new: bool) -> None:
     """Delete what a switch, which has moved the previous run to previous, no longer needs."""
+    directory = previous.parent.parent
     if _is_empty_run(previous):
+        update_machine_record(directory, lambda r: replace(r, votes=add_votes(r.votes, previous)))
         HistoryStore(previous).delete_run()
     if is_next_run_new:
         kept_name = previous.name if _fits_twice(previous) else None
-        _delete_exported_runs(previous.parent.parent, kept_name)
+        _delete_exported_runs(directory, kept_name)
 
 
 def _is_empty_run(path: Path) -> bool:
@@ -85,7 +88,11 @@ def _record_deletion(directory: Path, path: Path) -> bool:
 
     def add_runs(record: MachineRecord) -> MachineRecord:
         entries = {name: item for name, item in record.inactive_runs.items() if name != path.name}
-        return replace(record.add_deleted_runs(runs), inactive_runs=entries)
+        is_finished = any(run.finished_job_hashes for run in runs.values())
+        votes = add_votes(record.votes, path, is_finished)
+        record = record.add_deleted_runs(runs)
+        votes = replace(votes, runs=merge_runs(votes.runs, record.deleted_runs))
+        return replace(record, votes=votes, inactive_runs=entries)
 
     try:
         if record := store.read_published_record():

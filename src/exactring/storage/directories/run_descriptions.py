@@ -2,8 +2,8 @@
 
 from msgspec import Struct
 
-from exactring.storage.commit_record import Hash
-from exactring.storage.directories.machine_record import DeletedRun
+from exactring.storage.commit_record import DeletedRun, Hash
+from exactring.storage.directories.machine_record import Votes
 
 
 class StoredRun(Struct, frozen=True):
@@ -20,3 +20,4 @@ class MachineRuns(Struct, frozen=True):
     current: StoredRun | None = None
     inactive: tuple[StoredRun, ...] = ()
     deleted: dict[str, DeletedRun] = {}  # by run id
+    votes: Votes = Votes()  # of the inactive and deleted runs

@@ -7,7 +7,7 @@ import msgspec
 from msgspec.structs import replace
 
 from exactring.errors import InputError
-from exactring.storage.commit_record import CommitRecord, Membership, RestoreMarker, VoteTransfer
+from exactring.storage.commit_record import CommitRecord, Membership, RestoreMarker
 from exactring.storage.directories.blobs import Blob, DamagedHistoryError
 from exactring.storage.directories.restore_markers import create_marker, delete_markers, is_restored
 from exactring.storage.directories.run_paths import DIRECTORY_VERSION
@@ -24,7 +24,6 @@ class HistoryState(msgspec.Struct, frozen=True, kw_only=True):
     published: CommitRecord | None = None
     job: Blob | None = None
     ledger: Blob | None = None
-    vote_transfers: tuple[VoteTransfer, ...] = ()
     marker: RestoreMarker | None = None
 
 
@@ -71,7 +70,7 @@ class StateFile:
     def write_records(
         self, previous: HistoryState, state: HistoryState, is_head: bool = False
     ) -> HistoryState:
-        """Write state, with a new restore marker if the votes change.
+        """Write state, with a new restore marker if the voters change.
 
         A restored disk keeps its marker until is_head: a leader has published state.record.
         A peer's record may be outdated too.
@@ -80,7 +79,7 @@ class StateFile:
         if is_restored(directory, previous.marker):
             is_due = is_head
         else:
-            is_due = previous.marker is None or _get_votes(state) != _get_votes(previous)
+            is_due = previous.marker is None or _get_voters(state) != _get_voters(previous)
         if is_due:
             state = replace(state, marker=create_marker(directory))
         self.write_state(state)
@@ -97,5 +96,5 @@ class StateFile:
         self._durable_state = state
 
 
-def _get_votes(state: HistoryState) -> tuple[Membership, tuple[VoteTransfer, ...]]:
-    return state.record.members if state.record else (), state.vote_transfers
+def _get_voters(state: HistoryState) -> Membership:
+    return state.record.members if state.record else ()

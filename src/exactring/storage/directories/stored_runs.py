@@ -7,11 +7,12 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from exactring.job.hashes import hash_job, hash_job_settings
+from exactring.storage.commit_record import DeletedRun
 from exactring.storage.directories.blobs import DamagedHistoryError
 from exactring.storage.directories.history_reader import HistoryReader
 from exactring.storage.directories.machine_record import (
-    DeletedRun,
     RunSummary,
+    Votes,
     read_machine_record,
     read_run_entry,
     update_run_entry,
@@ -19,19 +20,42 @@ from exactring.storage.directories.machine_record import (
 from exactring.storage.directories.run_descriptions import MachineRuns, StoredRun
 from exactring.storage.directories.run_directory import is_local_machine
 from exactring.storage.directories.run_paths import list_run_directories
+from exactring.storage.retained_runs import describe_run, expand_runs, merge_runs
 
 _logger = logging.getLogger(__name__)
 
 
 def describe_runs(directory: Path) -> MachineRuns:
-    inactive, deleted = [], read_machine_record(directory).deleted_runs
+    record = read_machine_record(directory)
+    inactive, deleted, votes = [], record.deleted_runs, record.votes
     for path in list_run_directories(directory):
         try:
-            inactive.append(_describe_run(path, deleted))
+            inactive.append(run := _describe_run(path, deleted))
+            votes = add_votes(votes, path, is_finished=bool(run and run.finished_job_hashes))
         except OSError as error:  # the current run does not need it
             _logger.warning("cannot read the run in %s: %s", path, error)
     current = _describe_run(directory, deleted)
-    return MachineRuns(current, tuple(filter(None, inactive)), deleted)
+    return MachineRuns(current, tuple(filter(None, inactive)), deleted, votes)
+
+
+def add_votes(votes: Votes, path: Path, is_finished: bool = False) -> Votes:
+    """Return votes with the promise and the record of the run in path, unless they are damaged."""
+    store = HistoryReader(path)
+    try:
+        disk_id, epoch = store.read_disk_id(), max(votes.promised_epoch, store.read_promise()[0])
+    except DamagedHistoryError:
+        return votes
+    if (record := store.read_stored_record()) is None:
+        return replace(votes, promised_epoch=epoch, disk_ids=_add_disk_id(votes, disk_id))
+    published = store.read_published_record()
+    runs = [*votes.runs, *expand_runs(record, published)]
+    if published or not record.is_first:
+        runs.append(describe_run(record, published, is_finished))
+    return Votes(max(epoch, record.epoch), _add_disk_id(votes, disk_id), merge_runs(runs))
+
+
+def _add_disk_id(votes: Votes, disk_id: str) -> tuple[str, ...]:
+    return tuple(dict.fromkeys((*votes.disk_ids, disk_id)))
 
 
 def is_run_exported(path: Path) -> bool:

@@ -7,13 +7,15 @@ from msgspec.structs import replace
 
 from exactring.cluster import protocol
 from exactring.cluster.consensus import quorum
-from exactring.cluster.consensus.vote_transfers import merge_transfers
+from exactring.cluster.consensus.head import Decision, Evidence, choose_head
+from exactring.cluster.control.commit.run_catalog import RunCatalog
 from exactring.cluster.control.context import Context
 from exactring.cluster.control.events import RecordEpoch, Resign
 from exactring.cluster.control.health.findings import Finding
 from exactring.cluster.control.membership.foreign_runs import ForeignRuns
 from exactring.cluster.control.roster import STALL_LIMIT, Machine, Roster, Worker
 from exactring.cluster.protocol import MachineState
+from exactring.errors import InputError
 from exactring.job.hashes import hash_job
 from exactring.job.revision import find_revision_problem
 from exactring.storage.commit_record import (
@@ -21,10 +23,11 @@ from exactring.storage.commit_record import (
     History,
     LostHead,
     Membership,
-    VoteTransfer,
+    RetainedRun,
     continues_record,
 )
 from exactring.storage.ledger.entry import find_broken_link
+from exactring.storage.retained_runs import expand_runs
 
 # Durations, as multiples of the failure timeout.
 NEW_RUN_QUIET_PERIOD = 0.2
@@ -45,9 +48,6 @@ class Discovery:
         self._own_records = [
             r for r in (term.stored_record, term.mirror and term.mirror.record) if r
         ]
-        # With a shared store, the mirror is from this coordinator's last term, however long ago.
-        self._has_stored_record = bool(term.stored_record or (term.mirror and term.is_exclusive))
-        self._has_stored_record &= not term.is_store_restored
         self._history: History | None = None  # the last one that a machine has sent
         self._foreign_runs = ForeignRuns(context, roster)
         self._reported_run_ids: dict[str, str | None] = {}  # of this job, by machine name
@@ -56,12 +56,17 @@ class Discovery:
         self.accepts_unknown_saves = False  # set by `retire`
         self._settings_hash = context.run.hash_settings()
         self.run_id = self._own_records[0].run_id if self._own_records else None
-        self.newest = quorum.choose_newest_record((), self._own_records)
-        self._published = self._own_records
-        self._vote_transfers: tuple[VoteTransfer, ...] = ()  # those that memberships reflect
+        self.catalog = RunCatalog(context, roster)
+        self.catalog.add_runs(run for r in self._own_records for run in expand_runs(r, r))
+        self._other_runs_epoch = 0  # the highest that a machine has promised in another run
         self._abandoned: list[CommitRecord] = []  # they contradict a published record
-        self.memberships = (
-            quorum.list_live_memberships(self.newest, self._own_records) if self.newest else ()
+        # With a shared store, the mirror is from this coordinator's last term, however long ago.
+        has_record = bool(term.stored_record or (term.mirror and term.is_exclusive))
+        newest = quorum.choose_newest_record((), self._own_records)
+        self._decision = Decision(
+            newest=newest,
+            memberships=(newest.members,) if newest else (),
+            has_stored_record=has_record and not term.is_store_restored,
         )
         self.lacks_ledger = False  # a read quorum has promised, and lacks the newest history
         self.head: Head | None = None
@@ -69,8 +74,37 @@ class Discovery:
         self.missing_machines: list[str] = []
         self.reason = "waiting for machines"
 
+    @property
+    def newest(self) -> CommitRecord | None:
+        return self._decision.newest
+
+    @property
+    def memberships(self) -> tuple[Membership, ...]:
+        return self._decision.memberships
+
     def check_state(self, machine: Machine, state: MachineState) -> None:
         """Switch or refuse a directory of another run, and yield to a higher epoch."""
+        context, other_runs_epoch = self._context, state.runs.votes.promised_epoch
+        self.catalog.add_deletions(state.runs.deleted.items())
+        self._check_run(machine, state)
+        # A machine that is switched returns with its current promise as that of another run.
+        switched_epoch = 0 if machine.workers else state.promised_epoch
+        self._other_runs_epoch = max(self._other_runs_epoch, other_runs_epoch, switched_epoch)
+        if not machine.workers or any(type(item) is Resign for item in context.actions):
+            return
+        is_unlisted = self.is_run_tentative and not self._list_continuable_runs()
+        self.catalog.record_state(machine.id, state)
+        epoch = max(
+            other_runs_epoch, 0 if self._roster.has_promised(machine) else state.promised_epoch
+        )
+        if is_unlisted and self._list_continuable_runs() and not context.run.origin:
+            self._resign_for_run(machine)
+        elif 0 < context.epoch <= epoch and self.head:
+            context.actions.append(Resign(f"{machine.id.name} follows a newer leader"))
+        elif context.epoch <= epoch:
+            context.epoch = 0
+
+    def _check_run(self, machine: Machine, state: MachineState) -> None:
         context, record, foreign_runs = self._context, state.record, self._foreign_runs
         foreign_runs.record_runs(state)
         inactive = foreign_runs.find_inactive_run(state, None)
@@ -109,18 +143,8 @@ class Discovery:
                 return
             if not context.run.origin:  # a resume does not depend on the old run's machines
                 self._reported_run_ids[machine.id.name] = record.run_id
-        elif foreign_runs.switch_back(machine, state, published_run_id):
-            return
-        if 0 < context.epoch <= state.promised_epoch and not self._roster.has_promised(machine):
-            if self.head is None:
-                context.epoch = 0
-            else:
-                context.actions.append(Resign(f"{machine.id.name} follows a newer leader"))
-
-    def has_unknown_transfer(self, state: MachineState) -> bool:
-        """Return whether state may move a vote of the head's memberships."""
-        known = merge_transfers(self._vote_transfers, self._published)
-        return merge_transfers((*state.vote_transfers, *known), self._published) != known
+        else:
+            foreign_runs.switch_back(machine, state, published_run_id)
 
     def receive_history(self, worker: Worker, reply: protocol.HistoryReply) -> None:
         entries, record = worker.take_pages(), reply.record
@@ -155,7 +179,7 @@ class Discovery:
 
     def breaks_read_quorum(self, retired_disk_ids: Collection[str]) -> bool:
         """Return whether the last saves may be known only to the machines of retired_disk_ids."""
-        if self.head or self._has_stored_record or self.newest is None:
+        if self.head or self._decision.has_stored_record or self.newest is None:
             return False
         return quorum.breaks_read_quorum(
             self.memberships, self.newest.retired_disk_ids, retired_disk_ids
@@ -179,115 +203,75 @@ class Discovery:
             self.run_id, self.head = context.term.leader_id, Head(None, ())
             self.is_run_tentative = True
         elif history := self._load_newest_history(self.newest, promised):
-            continuations = (continues_record(history, record) for record in self._published)
-            if self.newest in self._published or all(continuations):
+            published = self._decision.published
+            if self.newest in published or all(continues_record(history, r) for r in published):
+                if self._decision.needs_new_run_id:
+                    record = replace(history.record, resumed_run_id=context.term.leader_id)
+                    history = replace(history, record=record)
                 self.run_id, self.head = history.record.run_id, Head(history, memberships)
             else:
-                self._abandoned.append(self.newest)
+                self._abandoned.append(self._decision.candidate or self.newest)
 
     def _resign_for_run(self, machine: Machine) -> None:
         self._context.actions.append(Resign(f"{machine.id.name} knows a run of this job"))
 
     def _find_highest_promise(self) -> int:
         machines = self._roster.machines.values()
-        return max((m.state.promised_epoch for m in machines if m.state), default=0)
+        return max([self._other_runs_epoch, *(m.state.promised_epoch for m in machines if m.state)])
 
     def _find_quorum(self, machines: list[Machine]) -> tuple[Membership, ...] | None:
         """Update newest; return its live memberships if machines are a read quorum of each."""
-        states = [machine.state for machine in machines if machine.state]
-        self._published = published = [
-            *self._own_records,
-            *(s.published for s in states if s.published),
-        ]
-        self._has_stored_record &= not any(map(self._is_ahead_of_store, states))
-        stored = [s.record for s in states if s.record and self._is_of_this_run(s.record)]
-        stored = [record for record in stored if record not in self._abandoned]
-        self.newest = quorum.choose_newest_record(stored, published)
-        if backup_record := self._find_later_backup_record():
-            self.newest, self._has_stored_record = backup_record, False
-            published.append(backup_record)
-        reported = (transfer for state in states for transfer in state.vote_transfers)
-        self._vote_transfers = transfers = merge_transfers((*self._vote_transfers, *reported))
-        self.memberships = memberships = (
-            quorum.list_live_memberships(self.newest, published, transfers) if self.newest else ()
-        )
+        self._decision = decision = choose_head(self._collect_evidence(machines))
         if self._is_waiting_for_expected(machines):
+            return None
+        self.missing_machines = list(decision.missing_machines)
+        if decision.wait_reason:
+            self.reason = _describe_wait(decision)
             return None
         if self.newest is None:
             return () if self._may_start_new_run(machines) else None
-        retired = set(self.newest.retired_disk_ids)
-        # A membership that was found after the retirement may have lost its read quorum to it.
-        if self.accepts_unknown_saves or not self.breaks_read_quorum(
-            self._context.retired_disk_ids
-        ):
-            retired |= self._context.retired_disk_ids
-        heard = [machine.id for machine in machines]
-        restored = {m.id.disk_id for m in machines if m.state and m.state.is_restored}
-        missing = (
-            quorum.find_missing_readers(membership, heard, retired, self._has_stored_record)
-            + quorum.find_missing_witnesses(membership, heard, retired, restored)
-            for membership in memberships
-        )
-        missing_names = {name for names in missing for name in names}
-        if not missing_names:
-            missing_names.update(
-                quorum.find_missing_zone_readers(
-                    self.newest, memberships, heard, retired, transfers
-                )
-            )
-        self.missing_machines = sorted(missing_names)
-        if self.missing_machines:
-            self.reason = describe_missing_quorum(self.missing_machines)
-            if backup_record:
-                self.reason += (
-                    f". The backup has step {backup_record.step} of their run; "
-                    "if they are all lost, resume from it"
-                )
-            return None
-        names = (
-            quorum.find_unreliable_voter(m, heard, retired, restored, stored) for m in memberships
-        )
-        if self._may_have_unknown_voters(self.newest) and (name := next(filter(None, names), None)):
-            self.missing_machines = [name]
-            self.reason = (
-                f"the control store and the disk of {name} are both empty or may be old, so other "
-                f"machines may have later saves. Start them, or declare {name} gone with "
-                "`exactring retire --accept-unknown-saves`"
-            )
-            return None
         is_edit = not (self._own_records or self._foreign_runs.has_job_revision(self.newest))
         if is_edit and not self._has_probed_machines():  # one may have a finished run of this job
             self.reason = "checking the machines for a saved run"
             return None
-        return memberships
+        return decision.memberships
 
-    def _may_have_unknown_voters(self, newest: CommitRecord) -> bool:
-        """Return whether a machine that neither the store nor newest names may have voted since."""
-        if self._has_stored_record or self.accepts_unknown_saves:
-            return False
-        is_started = bool(self._published) or not newest.is_first
-        return is_started and not self._context.run.expected_machines
+    def _collect_evidence(self, machines: list[Machine]) -> Evidence:
+        context = self._context
+        listed = [run for run in self.catalog.runs if run.run_id == self.run_id]
+        listed = listed if self.run_id else self._list_continuable_runs()
+        return Evidence(
+            reports=self.catalog.list_reports(machines),
+            run_id=self.run_id,
+            settings_hash=self._settings_hash,
+            own_records=self._own_records,
+            has_stored_record=self._decision.has_stored_record,
+            recorded_epoch=self._recorded_epoch,
+            backup_record=context.term.backup_record,
+            listed_run=listed[-1] if listed else None,
+            deletions=tuple(self.catalog.deletions.items()),
+            abandoned=self._abandoned,
+            retired_disk_ids=context.retired_disk_ids,
+            accepts_unknown_saves=self.accepts_unknown_saves,
+            has_origin=context.run.origin is not None,
+            has_fixed_machines=bool(context.run.expected_machines),
+        )
 
-    def _find_later_backup_record(self) -> CommitRecord | None:
-        """Return the backup's record if neither the store nor a machine has reached its step."""
-        record, newest = self._context.term.backup_record, self.newest
-        if record is None:
-            return None
-        if newest is None:
-            return None if self._context.run.origin or self.accepts_unknown_saves else record
-        return record if record.run_id == newest.run_id and record.step > newest.head_step else None
+    def _list_continuable_runs(self) -> list[RetainedRun]:
+        runs = (r for r in self.catalog.runs if r.settings_hash == self._settings_hash)
+        return [r for r in runs if not (r.deletion or self._foreign_runs.is_previous_job(r.run_id))]
 
-    def _is_ahead_of_store(self, state: MachineState) -> bool:
-        """Such a store is old, and reveals an old disk no more than an empty one does."""
-        order = max((record.order for record in self._own_records), default=(0, 0))
-        has_later_record = state.published is not None and state.published.order > order
-        has_later_epoch = state.promised_epoch > max(self._recorded_epoch, order[0])
-        return has_later_record or (has_later_epoch and state.published is not None)
-
-    def _is_of_this_run(self, record: CommitRecord) -> bool:
-        if self.run_id is None:
-            return record.settings_hash == self._settings_hash
-        return record.run_id == self.run_id
+    def _discard_deleted_run(self, newest: CommitRecord) -> None:
+        """Nothing has the last revision of the run, so its stale copies never reach its head."""
+        if self._own_records:
+            self._context.fail(
+                InputError.exit_code,
+                f"run {newest.run_id} was exported at step {newest.step} with the job revision "
+                f"{newest.job_hashes[-1]}, and deleted. Use its bundle, or an empty --run-dir",
+            )
+        else:
+            self._foreign_runs.discard_run(newest.run_id)
+            self.run_id, self._decision = None, Decision(newest=None)
 
     def _is_waiting_for_expected(self, machines: list[Machine]) -> bool:
         context = self._context
@@ -328,7 +312,7 @@ class Discovery:
         disk_ids = {machine.id.disk_id for machine in machines}
         has_member = any(member.disk_id in disk_ids for member in newest.members)
         context, mirror = self._context, self._context.term.mirror
-        is_lost = self.lacks_ledger and (not has_member or newest is context.term.backup_record)
+        is_lost = self.lacks_ledger and (not has_member or self._decision.source != "voters")
         if not (is_lost or newest.lost_head):
             return history
         if context.now_s < context.started_at_s + LEDGER_COPY_WAIT * context.timeout_s:
@@ -355,6 +339,9 @@ class Discovery:
             return None
         job = history.job if copy.job_hashes == newest.job_hashes else context.run.job
         if hash_job(job) != newest.job_hashes[-1]:
+            if self._decision.source == "deletion":
+                self._discard_deleted_run(newest)
+                return None
             self.lacks_ledger = True
             self.reason = (
                 f"no connected machine has the job revision {newest.job_hashes[-1]}; "
@@ -392,6 +379,29 @@ def describe_missing_quorum(machine_names: list[str]) -> str:
         f"too few machines of the last membership answer; missing: {', '.join(machine_names)}. "
         "Start them, or declare them gone with `exactring retire`"
     )
+
+
+def _describe_wait(decision: Decision) -> str:
+    names = ", ".join(decision.missing_machines)
+    forced_retirement = f"declare {names} gone with `exactring retire --accept-unknown-saves`"
+    if decision.wait_reason == "unreliable_disks":
+        return (
+            f"the control store and the disk of {names} are both empty or may be old, so other "
+            f"machines may have later saves. Start them, or {forced_retirement}"
+        )
+    if decision.newest is None:
+        return (
+            f"this job has a run of which no connected machine has a copy; missing: {names}. "
+            f"Start them or, to begin a new run, {forced_retirement}"
+        )
+    reason = describe_missing_quorum(list(decision.missing_machines))
+    if decision.source == "backup":
+        step = decision.newest.step
+        suffix = f"The backup has step {step} of their run; if they are all lost, resume from it"
+        return f"{reason}. {suffix}"
+    if not decision.has_stored_record:
+        return f"{reason}. Every voter is needed, because the control store is empty or may be old"
+    return reason
 
 
 def has_longer_ledger(state: MachineState, record: CommitRecord) -> bool:

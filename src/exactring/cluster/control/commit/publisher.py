@@ -16,6 +16,7 @@ from exactring.cluster.consensus.quorum import (
 from exactring.cluster.control.commit.blob_transfer import build_store_request, list_required_blobs
 from exactring.cluster.control.commit.discovery import Head
 from exactring.cluster.control.commit.proposal_stall import ProposalStall
+from exactring.cluster.control.commit.run_catalog import RunCatalog
 from exactring.cluster.control.commit.voters import SlowVoters, choose_voters, list_zone_members
 from exactring.cluster.control.context import Context
 from exactring.cluster.control.copies.pinned_saves import PinnedSaves
@@ -44,8 +45,10 @@ MAX_RECORDED_ABSENT_COUNT = 32  # bounds the record; the leader itself remembers
 class Publisher:
     """latest is what the next record will say; it only moves forward."""
 
-    def __init__(self, context: Context, roster: Roster, head: Head, run_id: str) -> None:
-        self._context, self._roster = context, roster
+    def __init__(
+        self, context: Context, roster: Roster, head: Head, run_id: str, catalog: RunCatalog
+    ) -> None:
+        self._context, self._roster, self._catalog = context, roster, catalog
         self.run_id = run_id
         self._latest = head.history
         self._record_checksum = ValueChecksum("commit record", head.history and head.history.record)
@@ -204,22 +207,40 @@ class Publisher:
             self._known_usable = usable
             known = *self.known_machines.values(), *(machine.id for machine in usable)
             self.known_machines = _index_by_name(known)
+        self._catalog.advance_adoptions()
+        self._is_dirty |= self._catalog.has_changed
         if voters := self._choose_next_voters(self.latest, self._list_candidates()):
             self._propose_record(self.latest, tuple(machine.id for machine in voters))
         history = self._proposal or self.published
         if history is None:
             return
-        memberships = history.record.members, *history.record.predecessors
+        adopted = self._list_adopted_memberships(history.record) if self._proposal else []
+        memberships = history.record.members, *history.record.predecessors, *adopted
         recipients = self._find_usable(tuple(m for members in memberships for m in members))
         for machine in recipients:
             if machine.is_current:
                 self._update_machine(machine)
-        if self._proposal and self._is_stored(history.record, recipients):
+        if self._proposal and self._is_stored(history.record, recipients, adopted):
             self.check_record()
+            stored_on = [m.id for m in recipients if _has_stored(m, history.record)]
+            self._catalog.finish_adoptions(history.record, stored_on)
+            self._is_dirty |= self._catalog.has_changed
             self.recording, self._proposal = history, None
             self._context.actions.append(Record(history))
         elif self._proposal and not self.missing_machines:
             self._stall.check_progress(history.record, recipients)
+
+    def _list_adopted_memberships(self, record: CommitRecord) -> list[Membership]:
+        """Return the former voters of adopted runs, if a write quorum of them can store record."""
+        runs = (run for run in record.retained_runs if run.is_adopted)
+        retired = self._context.retired_disk_ids
+        return [
+            members
+            for members in dict.fromkeys(members for run in runs for members in run.predecessors)
+            if not find_missing_writers(
+                members, [m.id for m in self._find_usable(members)], retired
+            )
+        ]
 
     def _list_current_members(self) -> Membership:
         if self._proposal:
@@ -272,13 +293,15 @@ class Publisher:
         absent_members = sorted(member for member in absent if member.disk_id not in retired)
         leaving = self._context.leaving_machines.difference(member.name for member in members)
         staying = [m for m in self._roster.list_usable() if m.id.name not in leaving]
+        predecessors = list_predecessors(self._memberships, members)
         record = replace(
             latest.record,
             epoch=self._context.epoch,
             sequence=self.proposed_sequence,
             members=members,
             is_first=latest.record.is_first and self.published is None,
-            predecessors=list_predecessors(self._memberships, members),
+            predecessors=predecessors,
+            retained_runs=self._catalog.propose_runs((members, *predecessors)),
             absent=tuple(absent_members[:MAX_RECORDED_ABSENT_COUNT]),
             zone_members=list_zone_members(staying, members),
             retired_disk_ids=tuple(sorted(retired)),
@@ -313,7 +336,9 @@ class Publisher:
             first_step = find_first_missing_step(stored, proposal.entries)
             self._roster.request(machine, commit, proposal.entries[first_step:])
 
-    def _is_stored(self, record: CommitRecord, recipients: list[Machine]) -> bool:
+    def _is_stored(
+        self, record: CommitRecord, recipients: list[Machine], adopted: list[Membership]
+    ) -> bool:
         """Return whether record may be published, and update missing_machines."""
         stored_on = {machine.id for machine in recipients if _has_stored(machine, record)}
         if not stored_on.issuperset(record.members):
@@ -321,7 +346,8 @@ class Publisher:
         retired, reachable = self._context.retired_disk_ids, [m.id for m in recipients]
         missing = (find_missing_writers(m, reachable, retired) for m in record.predecessors)
         self.missing_machines = sorted({name for names in missing for name in names})
-        return not any(find_missing_writers(m, stored_on, retired) for m in record.predecessors)
+        memberships = *record.predecessors, *adopted
+        return not any(find_missing_writers(m, stored_on, retired) for m in memberships)
 
     def _create_history(self, checkpoint: CheckpointId, entry: LedgerEntry) -> History:
         job = self._context.run.job

@@ -63,7 +63,8 @@ class ReadConfirmer:
         while is_confirmed and reads and reads[0].round_number <= self._round_number:
             context.actions.append(AnswerRead(reads.popleft().request_id, True))
         members = (member for membership in memberships for member in membership)
-        voters = {m.id: m for m in map(self._roster.find_machine, members) if m}
+        # Only its state shows whether a machine has promised a later epoch in another run.
+        voters = {m.id: m for m in map(self._roster.find_machine, members) if m and m.state}
         reachable = voters.keys() | self._confirmed_by
         is_possible = self._is_quorum(memberships, reachable, self.may_check_store)
         while reads and (not is_possible or reads[0].deadline_s <= context.now_s):

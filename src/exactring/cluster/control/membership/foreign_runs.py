@@ -4,7 +4,7 @@ from exactring.cluster import protocol
 from exactring.cluster.control.context import Context
 from exactring.cluster.control.roster import Machine, Roster
 from exactring.job.hashes import hash_job
-from exactring.storage.commit_record import CommitRecord, MachineId
+from exactring.storage.commit_record import CommitRecord, MachineId, RetainedRun
 from exactring.storage.directories.run_descriptions import StoredRun
 
 
@@ -27,7 +27,11 @@ class ForeignRuns:
     def record_runs(self, state: protocol.MachineState) -> None:
         """One machine that saw a job end speaks for those that were down at the time."""
         runs = (state.runs.current, *state.runs.inactive)
+        listed = _list_retained_runs(state)
         run_ids = frozenset(run.run_id for run in runs if run and run.run_id)
+        run_ids |= {run.run_id for run in listed if not run.deletion}
+        for entry in listed:
+            self._record_listed_run(entry)
         self._run_id_sets.add(run_ids)
         for run in runs:
             if run and run.run_id and run.settings_hash == self._settings_hash:
@@ -39,10 +43,11 @@ class ForeignRuns:
         for run in (run for run in runs if run and run.has_ended):
             self._ended_runs |= {(run.settings_hash, run.run_id), (run.settings_hash, None)}
             self._record_finished_run(run.run_id, run.finished_job_hashes)
-        for run_id, deleted in state.runs.deleted.items():
+        deletions = [(run.run_id, run.deletion) for run in listed if run.deletion]
+        for run_id, deleted in (*deletions, *state.runs.deleted.items()):
             self._deleted_steps[run_id] = max(deleted.step, self._deleted_steps.get(run_id, 0))
             self._record_finished_run(run_id, deleted.finished_job_hashes)
-        if served_run_ids := run_ids.union(state.runs.deleted):
+        if served_run_ids := run_ids.union(state.runs.deleted, dict(deletions)):
             self._served_run_id_sets.add(served_run_ids)
             self._next_job_run_ids = set(filter(self._is_next_job, self._has_revision))
 
@@ -104,7 +109,13 @@ class ForeignRuns:
         is_deleted = self._has_deleted_run(state)
         is_other_cluster = self.is_own_run(current, run_id) and not (is_shared or is_deleted)
         has_ended = (current.settings_hash, current.run_id) in self._ended_runs
-        if (runs or has_ended or is_deleted) and not is_other_cluster:
+        is_listed = any(
+            run.settings_hash == self._settings_hash
+            and (run.run_id == run_id if run_id else not self.is_previous_job(run.run_id))
+            and run.run_id not in self._deleted_steps
+            for run in _list_retained_runs(state)
+        )
+        if (runs or is_listed or has_ended or is_deleted) and not is_other_cluster:
             self._request_switch(machine, state, runs[0].name if runs else None)
         elif waited_s > context.timeout_s:
             suffix = "" if is_other_cluster else ", which has neither finished nor been stopped"
@@ -116,6 +127,20 @@ class ForeignRuns:
         for machine in list(self._roster.machines.values()):
             if machine.state and machine.state.record and machine.state.record.run_id == run_id:
                 self._disconnect_workers(machine)
+
+    def discard_run(self, run_id: str) -> None:
+        """Treat run_id as the run of another job from now on."""
+        self._other_job_run_ids.add(run_id)
+        self.disconnect_run_machines(run_id)
+
+    def _record_listed_run(self, run: RetainedRun) -> None:
+        if run.is_finished:
+            self._ended_runs.add((run.settings_hash, run.run_id))
+            self._record_finished_run(run.run_id, run.job_hashes)
+        if run.settings_hash == self._settings_hash:
+            self._same_settings_run_ids.add(run.run_id)
+            if not self._has_revision.get(run.run_id):
+                self._has_revision[run.run_id] = self._job_hash in run.job_hashes
 
     def _record_finished_run(self, run_id: str | None, job_hashes: tuple[str, ...]) -> None:
         if run_id and job_hashes and self._job_hash not in job_hashes:
@@ -157,3 +182,9 @@ class ForeignRuns:
     def _disconnect_workers(self, machine: Machine) -> None:
         for worker in list(machine.workers.values()):  # they reconnect
             self._roster.disconnect(worker)
+
+
+def _list_retained_runs(state: protocol.MachineState) -> tuple[RetainedRun, ...]:
+    """Return the runs that the machine's records list, if state answers a Probe."""
+    listed = state.record.retained_runs if state.record and state.runs.current else ()
+    return (*listed, *state.runs.votes.runs)

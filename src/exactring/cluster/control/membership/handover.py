@@ -10,6 +10,7 @@ from dataclasses import dataclass, field
 from exactring.cluster import protocol
 from exactring.cluster.consensus.quorum import count_write_quorum
 from exactring.cluster.control.commit.publisher import Publisher
+from exactring.cluster.control.commit.voters import MIN_VOTER_COUNT
 from exactring.cluster.control.copies.placement import MIN_HOLDER_COUNT
 from exactring.cluster.control.membership.generation import Generation
 from exactring.cluster.control.membership.peer_lists import PeerLists, describe_peer
@@ -201,8 +202,8 @@ class Handover:
     def _move_votes(self, publisher: Publisher, staying: list[Machine]) -> bool:
         """Return whether no vote is left to move.
 
-        An idle run keeps its voters, or a shutdown would leave only two. They go if machines have
-        joined to replace them, or if a paused or failed run could never admit a replacement
+        An idle run keeps its last voters, or a shutdown would leave only two. Those go if machines
+        have joined to replace them, or if a paused or failed run could never admit a replacement
         (journal/bugs/new-idle-leave-removes-voters.md).
         """
         assert publisher.published is not None
@@ -211,7 +212,8 @@ class Handover:
         is_named = any(member.name in names for member in itertools.chain(*memberships))
         is_replacement = len(staying) + len(names) > record.machine_count
         keeps_voters = {machine.id for machine in staying}.issuperset(record.members)
-        is_due = self._is_training or is_replacement or keeps_voters
+        has_enough = len(staying) >= MIN_VOTER_COUNT
+        is_due = self._is_training or has_enough or is_replacement or keeps_voters
         if not (is_named and (is_due or self._prevents_resumption(record.members))):
             return True
         if publisher.is_caught_up:
@@ -266,8 +268,11 @@ class Handover:
         if not machines or (len(machines) < len(self._leaves) and not self._is_overdue()):
             return
         self._detach_machines(machines)
+        assert self._state.publisher is not None
+        voters = set(itertools.chain(*self._state.publisher.list_memberships()))
         for worker in [worker for machine in machines for worker in machine.workers.values()]:
-            self._context.send(worker.connection_id, protocol.Release(is_handed_over=True))
+            release = protocol.Release(is_handed_over=worker.hello.machine not in voters)
+            self._context.send(worker.connection_id, release)
             self._roster.disconnect(worker)
         self._context.log("handover_finished", machines=[machine.id.name for machine in machines])
 

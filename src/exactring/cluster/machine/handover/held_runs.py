@@ -115,7 +115,6 @@ def summarize_run(path: Path) -> RunListing:
         stored_order=stored.order if stored else (0, 0),
         disk_id=store.read_disk_id(),
         promise=store.read_promise(),
-        vote_transfers=store.read_vote_transfers(),
     )
     if published is None:
         return listing

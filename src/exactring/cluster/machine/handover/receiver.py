@@ -3,7 +3,6 @@
 import secrets
 import shutil
 import threading
-from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
 
@@ -54,7 +53,6 @@ class CopyReceiver:
         self.is_process_leaving = False
         self.expects_leader = True  # which makes a run the current one of an empty directory
         self.write_count = 0  # only its changes matter, so a lost increment is harmless
-        self.vote_listener: Callable[[], None] = lambda: None
 
     @property
     def is_leaving(self) -> bool:
@@ -77,7 +75,7 @@ class CopyReceiver:
         elif isinstance(request, ChunkOffer):
             if not self.is_leaving:
                 self._receive_chunks(connection, request)
-        elif request.vote_transfers or not self.is_leaving:  # a transfer cannot be taken back
+        elif not self.is_leaving:
             self._receive_history(connection, request)
 
     def _find_run(self, run: RunKey) -> Path | None:
@@ -152,9 +150,6 @@ class CopyReceiver:
             if history:
                 _restore_manifests(store, history.manifests)
                 store_run_summary(path)
-            if store.store_vote_transfers(offer.vote_transfers):
-                self.write_count += 1
-                self.vote_listener()
         self._send_confirmation(connection, not is_needed or _has_intact_history(store, offer))
 
     def _send_confirmation(self, connection: Connection, reply: object) -> None:

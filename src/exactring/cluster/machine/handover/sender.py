@@ -16,24 +16,27 @@ from pathlib import Path
 from exactring.cluster.machine.events import CopiesAdvanced
 from exactring.cluster.machine.handover.held_runs import (
     is_former_peer,
+    list_intact_files,
     map_damaged_runs,
     map_run_directories,
     read_retired_disk_ids,
     summarize_run,
 )
 from exactring.cluster.machine.handover.peer_client import PeerClient
-from exactring.cluster.machine.handover.votes import VoteSender, offer_history
 from exactring.cluster.machine.leave import REQUIRED_COPY_COUNT
 from exactring.cluster.machine.supervisor_link import SupervisorLink
 from exactring.cluster.network.handover_messages import (
     ChunkKey,
     ChunkOffer,
+    HistoryOffer,
     PeerListing,
     RunKey,
     RunListing,
 )
 from exactring.cluster.protocol import Peer
-from exactring.storage.commit_record import MachineId
+from exactring.cluster.replica import Replica
+from exactring.storage.commit_record import History, MachineId
+from exactring.storage.directories.blobs import DamagedHistoryError
 from exactring.storage.directories.history import HistoryStore
 from exactring.transport.endpoint import TlsContexts
 
@@ -115,8 +118,6 @@ class CopySender:
                     usable = self._exclude_retired(path, staying)
                     if self._runs[path].is_current or not (newest.is_exported or is_deleted):
                         self._confirm_run(path, newest, usable, executor, result)
-                    else:
-                        self._transfer_votes(path, usable)
                 except OSError as error:
                     result.copy_counts[f"{self._describe_run(path)} ({error})"] = 0
         return result
@@ -159,8 +160,6 @@ class CopySender:
         result: Confirmation,
     ) -> None:
         name = self._describe_run(path)
-        if not self._transfer_votes(path, receivers):
-            result.copy_counts[f"the votes of {name}"] = 0
         if (holders := self._confirm_history(path, receivers)) is not None:
             result.copy_counts[f"the ledger of {name}"] = len(holders)
             result.machines.update(item.client.peer.machine for item in holders)
@@ -200,23 +199,9 @@ class CopySender:
                     result.machines.add(receiver.client.peer.machine)
             result.copy_counts[f"step {step} of {name}"] = min(counts.values(), default=0)
 
-    def _transfer_votes(self, path: Path, receivers: list[_Receiver]) -> bool:
-        """Return whether no vote is left to move. In a shutdown, they stay."""
-        if self._runs[path].is_current or len(receivers) < REQUIRED_COPY_COUNT:
-            return True
-        listings = {item.client: item.runs[path] for item in receivers if not item.has_failed}
-        try:
-            is_complete = VoteSender(path, self._runs[path], listings).transfer_all_votes()
-        except OSError as error:  # of this disk, whose data must still be copied
-            _logger.warning("the votes of %s stay until this machine is retired: %s", path, error)
-            is_complete = True
-        for receiver in receivers:
-            receiver.runs[path] = listings.get(receiver.client, receiver.runs[path])
-        return is_complete
-
     def _confirm_history(self, path: Path, receivers: list[_Receiver]) -> list[_Receiver] | None:
         """Return the receivers that confirm the published history; None if there is none."""
-        own = summarize_run(path)
+        own, run = summarize_run(path), self._runs[path]
         if own.retention is None:
             return None
         holders: list[_Receiver] = []
@@ -230,7 +215,10 @@ class CopySender:
                 break
             candidates.remove(receiver)
             try:
-                if offer_history(path, self._runs[path], receiver.client):
+                if offer_history(path, run, receiver.client):
+                    if not run.is_current and own.stored_order > own.published_order:
+                        # Its leader may have published it, and the next run's record may list it.
+                        offer_history(path, run, receiver.client, is_published=False)
                     holders.append(receiver)
             except OSError as error:
                 receiver.has_failed = isinstance(error, TimeoutError)
@@ -309,6 +297,23 @@ class CopySender:
                 self._supervisor.send_report(CopiesAdvanced(self._confirmed_count))
         if not missing <= self._unreadable:
             receiver.free_byte_count = 0
+
+
+def offer_history(path: Path, run: RunKey, client: PeerClient, is_published: bool = True) -> bool:
+    """Return whether the peer then has path's published or stored history, or a later one."""
+    store, own = Replica(path), summarize_run(path)
+
+    def read_history() -> History:
+        if (history := store.read_history(is_published=is_published)) is None:
+            raise DamagedHistoryError(f"the history in {path} is damaged")
+        return history
+
+    disk_id = client.peer.machine.disk_id
+    order = own.published_order if is_published else own.stored_order
+    head = store.read_history(is_published=is_published, is_head_only=True)
+    hashes = frozenset(list_intact_files(store, head) if head else ())
+    offer = HistoryOffer(disk_id, run, order, is_published, own.promise, hashes)
+    return client.offer_history(offer, read_history, store.blobs)
 
 
 def _is_deleted_run(path: Path, run: RunKey, receivers: list[_Receiver]) -> bool:

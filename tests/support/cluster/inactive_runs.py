@@ -1,14 +1,10 @@
-"""Helpers that cluster/test_vote_transfers.py shares with other tests."""
+"""Data directories that have one run in runs/, and serve handover requests."""
 
-from collections import Counter
 from contextlib import ExitStack
 
 import pytest
 
-from exactring.cluster.consensus.vote_transfers import list_holders
-from exactring.cluster.machine.handover.peer_client import PeerClient
 from exactring.cluster.machine.handover.sender import CopySender
-from exactring.cluster.machine.handover.votes import balance_votes
 from exactring.cluster.replica import Replica
 from exactring.storage.commit_record import MachineId
 from exactring.storage.directories.run_paths import list_run_directories
@@ -34,16 +30,6 @@ class Cluster:
         for machine in leaving:
             peers = [item.peer for item in staying]
             assert CopySender(machine.path, None).confirm_copies(peers, TIMEOUT_S).is_complete
-
-    def balance_votes(self, machines):
-        for machine in machines:
-            clients = [PeerClient(m.peer, None, TIMEOUT_S) for m in machines if m is not machine]
-            balance_votes(machine.path, machine.peer.zone, clients)
-
-    def count_votes(self):
-        states = read_states(self.machines).values()
-        transfers = [transfer for state in states for transfer in state.vote_transfers]
-        return Counter(holder.name for holder in list_holders(self.members, 1, transfers))
 
 
 @pytest.fixture
