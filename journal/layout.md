@@ -1,0 +1,31 @@
+# The layout of the source and the tests
+
+**The problem.** Several hundred fixes had grown `cluster/` to 26,876 lines and `ingest/` to 17,168. Eleven utilities lay loose in the root, 30 files
+compared a reader version, and 94 test files imported other test modules.
+
+## Where the frozen readers go
+
+Reader versions 1 to 4 must give the same hashes for as long as their bundles are audited. The plan was a `compat/` below `ingest/`.
+
+| Option | Result |
+|---|---|
+| `compat/` below `ingest/`, as a complete copy | Nothing can change an old hash by accident. But CSV splitting, Parquet, number and date parsing, quantiles and vocabularies would exist twice. Not built. |
+| A third package below both, for the shared parts | No copy, but most of today's reader would lie outside `ingest/`. Not built. |
+| `compat/` above `ingest/` and `storage/` | Chosen. `ingest/` knows no version. A shared part that must behave in two ways takes a named rule, which `compat/` supplies. |
+
+The import graph gave the cut: every module that depended on the old exclusions or on the streaming table reader moved. The cost is that a change to a
+shared parser can change an old hash, so `tests/compat/` rebuilds bundles that the released programs wrote.
+
+## Smaller decisions
+
+- `codec/` could not move into `step/` while `transport/` imported its one exception. `MalformedFrame` now belongs to `transport/`.
+- `transient_errors.py` went to `object_store/`, not `system/`, because it names the store's errors. `errors.py` stays in the root, since it is documented.
+- The cycle of `job/spec.py` and `job/record_sets.py` had two edges. The job's hashes moved up to `job/hashes.py`, and the check of packed ranges down to `job/packed_integers.py`.
+- A script moved each test helper that another module imported, with the definitions that it needs, to `tests/support/`. No test body changed.
+
+## What went wrong
+
+- The kernel cache's key covers every module that a kernel imports, including `errors.py` and `system/files.py`. An edit of a docstring there costs 135 s of
+  processor time, and a process that imports the kernels without `exactring compile` spends it on one core.
+- Two test runs on one host chose the same port, which one of them had released for a coordinator's restart. Dividing the ports among pytest's workers
+  protects only one run. A test now holds the UDP port of the same number as a reservation.
