@@ -19,6 +19,8 @@ its disk any more. If no leader does that, the supervisor runs the same code aft
 
 ## Limits
 
+The exit code and the supervisor's part were [replaced later](machine-lifecycle.md).
+
 - A shutdown of one machine after the other cannot be told from a shrinking cluster. So one remaining machine gets everything, and the exit code is 0.
 - An inactive run has no leader that could replace a voter. The receivers store that the voter left, and with which record. A later leader does not
   wait for it, if the run has not been published in a later epoch. The note is deleted when the machine runs again.

@@ -22,3 +22,5 @@ It has the same disk, and gets the same refusals, in both. A coordinator that wa
 and a finished backup is optional, and may be of an earlier run of the same job.
 
 **Tests.** In `tests/cli/test_real_cluster_liveness.py`, the two tests of a worker that missed the end. `test_worker_that_starts_after_the_end_exits` is the fourth case, like the script, and is expected to fail.
+
+**Later.** The wait now has [a deadline and exit code 1](../machine-lifecycle.md).

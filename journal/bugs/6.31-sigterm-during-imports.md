@@ -12,3 +12,5 @@ first line for the former if the path has a space, and the latter would run in e
 
 **Tests.** `tests/cli/test_planned_leaves.py::test_sigterm_during_the_imports_ends_a_worker_with_code_0`; a signal during the import of `site` is an expected failure. The seeds 1209 and 1210 are now in
 `tests/faults/test_mixed_faults.py`, and passed once each. The numerics version of the second was not recorded, and is now 2.
+
+**Later.** The rest is [a stated limit, with a passing test](../machine-lifecycle.md).

@@ -18,3 +18,5 @@ So does a machine that was paused or cut off during the coordinator's planned ex
 **Open, and no fix is possible.** The same happens if the coordinator's exit was planned or the job had ended, or if the old `worker` commands have not trained since their own start.
 A new machine knows only the coordinator's URL, so the old ones have the same files and get the same messages as in an ordinary shutdown, which the released manual lets exit with 0.
 Their log says to keep the directory. The test's case with SIGTERM is the expected failure.
+
+**Later.** [No shutdown is inferred any more](../machine-lifecycle.md).

@@ -11,3 +11,5 @@ took its dead peers for a shutdown, and exited with 0 with the only copy. A late
 **Open.** With a paused peer and no restart, giving up takes 41 s too: the last requests to that peer each wait for T.
 
 **Tests.** Both cases are expected failures in `tests/faults/test_handover_timeout.py`.
+
+**Later.** Both are fixed by [one deadline in the supervisor](../machine-lifecycle.md).

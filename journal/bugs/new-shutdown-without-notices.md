@@ -21,3 +21,5 @@ Storing the notices was not tried. It would cover only the second form, and a st
 **The rest cannot be told apart.** Let X and Y leave with notice, and then A. In one history X and Y stay off. In the other they start at new addresses while A is down, hear a leader, and so end their
 start notices; in the second form they are also paused during the short term. A then starts, and has the same files, the same list from any leader, and refused connections at both old addresses.
 Exit code 0 is right in the first history, and releases a disk without copies beside two running machines in the second. Stored notices are equal in both too.
+
+**Later.** [No shutdown is inferred any more](../machine-lifecycle.md).

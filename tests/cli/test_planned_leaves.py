@@ -75,6 +75,18 @@ def test_leaving_machines_wait_for_the_next_leader_and_hand_over_their_votes(clu
     assert cluster.export_steps() == [10, 20, 26]
 
 
+def test_machines_of_a_running_job_wait_for_replacements_that_start_after_sigterm(cluster, capfd):
+    cluster.start_coordinator("--min-workers", 2, "--archive-interval", 100)
+    cluster.start_machines("ab")
+    wait_for_progress(cluster.url)
+    for machine in cluster.machines.values():
+        machine.terminate()
+    wait_until(lambda: "the handover goes on" in capfd.readouterr().err, 20)
+    cluster.start_machines("cd")
+    cluster.remove_machines("ab")
+    wait_for_progress(cluster.url)
+
+
 def test_worker_process_that_alone_gets_sigterm_is_restarted(cluster):
     cluster.start_coordinator("--min-workers", 4)
     cluster.start_machines("ab", "--workers", 2, "--threads", 1)

@@ -1,6 +1,6 @@
 """Switching a data directory from its current run to an inactive or an empty one.
 
-One worker requests a switch, all workers restart, and the first that is alone performs it. The
+One worker requests a switch, and a separate process performs it after all workers' exits. The
 machine record has the switch until it is complete, so the next start continues it after a crash.
 """
 
