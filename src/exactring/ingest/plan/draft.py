@@ -23,7 +23,7 @@ from exactring.ingest.plan.split_reader import SelectRows, read_split
 from exactring.ingest.plan.splitting import count_csv_rows, read_layout
 from exactring.ingest.sources.listing import Source, Warn
 
-_MAX_SEARCHED_CHUNK_COUNT = 8  # beyond them, a wrong guess costs less than a sequential search
+_MAX_SEARCHED_ROW_COUNT = 1 << 18  # beyond them, a wrong guess costs less than a sequential search
 
 
 def draft_plan(
@@ -95,7 +95,9 @@ def guess_notations(plan: ReadPlan, select_rows: SelectRows | None) -> ReadPlan:
     kinds = {name: {plan.get_feature_kind(name), plan.key_kinds.get(name)} for name in names}
     needed = {name for name in names if kinds[name] & {"number", "date"}}
     chunks = iterate_included_rows(plan, names, select_rows) if needed else ()
-    for chunk in itertools.islice(chunks, _MAX_SEARCHED_CHUNK_COUNT):
+    for chunk in itertools.takewhile(
+        lambda item: item.first_index < _MAX_SEARCHED_ROW_COUNT, chunks
+    ):
         source_index, evidence = chunk.cursor.source_index, gather_notation_evidence(plan, chunk)
         decider.add_evidence(source_index, evidence)
         if chunk.row_count and needed.isdisjoint(decider.list_open_names(source_index, evidence)):

@@ -41,7 +41,9 @@ def assign_kinds(plan: ReadPlan, samples: dict[str, ColumnSample]) -> ReadPlan:
         if name not in filled_names and name in roles.compared:  # as for key_kinds below
             features[name] = plan.feature_kinds.get(name, features[name])
     features |= {name: profiles.infer_kind(name) for name in inferred_names}
-    if not (features := plan.stored.feature_kinds if roles.has_stored_features else features):
+    features = plan.stored.feature_kinds if roles.has_stored_features else features
+    # Until the exclusions apply, an invalid cell may leave a sample empty.
+    if not features and (plan.exclusion_totals or not (plan.has_exclusions and roles.inferred)):
         raise InputError(f"no feature column is left among {list(plan.spellings.values())}")
     plan = replace(plan, feature_kinds=dict(sorted(features.items())))
     # An exclusion that selects every value of its column must not lose the column's kind.

@@ -107,10 +107,15 @@ class NotationDecider:
     def _decide_text_marks(self, evidence: NotationEvidence) -> dict[str, dict[str, str]]:
         """A category or key that is written alike has one reading in all sources."""
         plan, text_marks = self._plan, defaultdict[str, dict[str, str]](dict)
+        do_sources_agree = len({*self._list_marks()}) == 1
         key_shapes = {(name, shape) for name in plan.key_kinds for shape in AMBIGUOUS_PATTERNS}
         for name, shape in evidence.text_shapes | key_shapes:
             _, mark = self._first_marks.get((name, shape), (0, None))
-            if plan.key_kinds.get(name) == "number" and name not in plan.feature_kinds:
+            if (
+                plan.key_kinds.get(name) == "number"
+                and name not in plan.feature_kinds
+                and do_sources_agree
+            ):
                 mark = get_only_choice(self._column_choices[name]) or mark
             if mark and not plan.dialect.decimal_mark:
                 text_marks[name][shape] = mark

@@ -4,7 +4,9 @@ Only text shows a notation. A declared missing value shows none, since a code li
 -999.00 may have the notation of another system.
 """
 
-from collections.abc import Iterator, Mapping, Sequence
+import itertools
+from collections.abc import Iterable, Iterator, Mapping
+from typing import NamedTuple
 
 import numpy as np
 import pyarrow as pa
@@ -18,13 +20,33 @@ from exactring.ingest.values.dates import DAY_OR_MONTH_FIRST
 from exactring.ingest.values.key_shapes import split_by_shape
 from exactring.ingest.values.missing_evidence import remove_missing_evidence
 from exactring.ingest.values.notation import DATE_ORDER_PATTERNS, MARK_PATTERNS
-from exactring.ingest.values.number_shapes import UNAMBIGUOUS_MARK, collect_shapes, has_marks
+from exactring.ingest.values.number_shapes import (
+    UNAMBIGUOUS_MARK,
+    collect_shapes,
+    find_marked_columns,
+)
 from exactring.ingest.values.numbers import list_sentinels, match_pattern
 from exactring.ingest.values.text import SPACES, list_missing_values
 from exactring.ingest.values.text_guards import remove_text_guards
 
 _PROBE_ROW_COUNTS = 16, 1024  # most columns show their notation in their first rows
-_MARKED_NUMBER = r"^[-+]?[\d.,]*[.,]\d+$"
+_SPACE = "[" + "".join(rf"\x{{{ord(space):x}}}" for space in SPACES) + "]"
+_MARKED_NUMBER = rf"^{_SPACE}*[-+]?[\d.,]*[.,]\d+{_SPACE}*$"
+
+_Choices = dict[str, tuple[int, str]]  # by column name: a row, and the mark or order that it shows
+
+
+class _Questions(NamedTuple):
+    has_numbers: bool
+    has_dates: bool
+    has_keys: bool
+
+
+class _Stack(NamedTuple):
+    """Columns with the same missing values, end to end."""
+
+    names: list[str]
+    texts: pa.Array
 
 
 class NotationEvidence(Struct, frozen=True, kw_only=True, omit_defaults=True):
@@ -58,32 +80,39 @@ def unite_shapes(first: Mapping[str, int], second: Mapping[str, int]) -> dict[st
 
 def gather_notation_evidence(plan: ReadPlan, chunk: Chunk) -> NotationEvidence:
     """Return the evidence of the rows of chunk, in those columns of plan that it has."""
-    numbers, dates, texts = dict[str, pa.Array](), dict[str, pa.Array](), dict[str, pa.Array]()
-    for name, cells in _iterate_text_columns(plan, chunk):
-        kinds = plan.get_feature_kind(name), plan.key_kinds.get(name)
-        if "number" in kinds:
-            numbers[name] = cells
-        # An exclusion or a stored key type may compare a column of any kind as dates.
-        if ("date" in kinds or kinds[1]) and match_pattern(
-            cells, rf"^\s*{DAY_OR_MONTH_FIRST}"
-        ).any():
-            dates[name] = cells
-        if kinds[0] in ("text", None) and has_marks(cells):
-            distinct = pc.utf8_trim(pc.unique(cells), SPACES)
-            texts[name] = distinct.filter(match_pattern(distinct, _MARKED_NUMBER))
-    marked = {name: cells for name, cells in numbers.items() if has_marks(cells)}
-    marks = _find_first_choices(plan, texts | marked, MARK_PATTERNS)
+    marks, orders, number_shapes = _Choices(), _Choices(), dict[str, int]()
+    marked_names, ordered_names, text_shapes = set[str](), set[str](), set[tuple[str, str]]()
+    for questions, stack in _iterate_stacks(plan, chunk):
+        if questions.has_dates:
+            has_order = match_pattern(stack.texts, rf"^\s*{DAY_OR_MONTH_FIRST}")
+            columns = np.flatnonzero(has_order.reshape(len(stack.names), -1).any(axis=1))
+            ordered_names.update(stack.names[column] for column in columns)
+            orders |= _find_first_choices(plan, stack, columns, DATE_ORDER_PATTERNS)
+        if not (questions.has_numbers or questions.has_keys):
+            continue
+        columns = find_marked_columns(stack.texts, len(stack.names))
+        key_columns = []
+        for column in columns if questions.has_keys else ():
+            cells = stack.texts.slice(column * chunk.row_count, chunk.row_count)
+            if (is_number := match_pattern(cells, _MARKED_NUMBER)).any():
+                shapes = split_by_shape(pc.unique(cells.filter(is_number)))
+                text_shapes.update((stack.names[column], shape) for shape in shapes)
+                key_columns.append(column)
+        if questions.has_numbers:
+            marked_names.update(stack.names[column] for column in columns)
+            number_shapes.update(zip(stack.names, _collect_shapes(plan, stack), strict=True))
+        searched = columns if questions.has_numbers else key_columns
+        marks |= _find_first_choices(plan, stack, searched, MARK_PATTERNS)
     own_marks = plan.stored.column_decimal_marks | plan.get_column_marks()
-    shared = (x for x in marks if plan.get_feature_kind(x) == "number" and x not in own_marks)
-    shapes = {name: _collect_shapes(plan, name, cells) for name, cells in numbers.items()}
+    shared = [x for x in marks if plan.get_feature_kind(x) == "number" and x not in own_marks]
     return NotationEvidence(
-        decimal_mark=marks.get(next(shared, "")),
-        decimal_marks=marks,
-        marked_names=frozenset(marked),
-        number_shapes=unite_shapes(shapes, {}),
-        text_shapes=frozenset((name, x) for name in texts for x in split_by_shape(texts[name])),
-        date_orders=_find_first_choices(plan, dates, DATE_ORDER_PATTERNS),
-        ordered_names=frozenset(dates),
+        decimal_mark=marks[min(shared, key=lambda x: (marks[x][0], x))][1] if shared else None,
+        decimal_marks={name: mark for name, (_, mark) in marks.items()},
+        marked_names=frozenset(marked_names),
+        number_shapes=unite_shapes(number_shapes, {}),
+        text_shapes=frozenset(text_shapes),
+        date_orders={name: order for name, (_, order) in orders.items()},
+        ordered_names=frozenset(ordered_names),
     )
 
 
@@ -91,48 +120,54 @@ def list_evidence_names(plan: ReadPlan) -> set[str]:
     return {*plan.feature_kinds, *plan.key_kinds, *filter(None, [plan.label, plan.weight])}
 
 
-def _iterate_text_columns(plan: ReadPlan, chunk: Chunk) -> Iterator[tuple[str, pa.Array]]:
+def _iterate_stacks(plan: ReadPlan, chunk: Chunk) -> Iterator[tuple[_Questions, _Stack]]:
+    """Join similar columns, because each call into Arrow or a kernel must regain the GIL."""
     names, schema = list_evidence_names(plan) if chunk.row_count else (), chunk.table.schema
+    groups: dict[tuple[_Questions, object, object], list[str]] = {}
     for name, data_type in zip(schema.names, schema.types, strict=True):
         if name in names and may_hold_text(data_type):
-            cells = chunk.get_column(name, plan.rules).cells
-            if has_text_type(cells):
-                yield name, cells if plan.stored.removes_text_guards else remove_text_guards(cells)
+            kind, key_kind = plan.get_feature_kind(name), plan.key_kinds.get(name)
+            # An exclusion or a stored key type may compare a column of any kind as dates.
+            has_dates = kind == "date" or key_kind is not None
+            questions = _Questions("number" in (kind, key_kind), has_dates, kind in ("text", None))
+            # One column of bytes that are no text would make its whole stack none.
+            value_type = data_type.value_type if pa.types.is_dictionary(data_type) else data_type
+            type_key = data_type if value_type in (pa.string(), pa.large_string()) else name
+            missing_values = list_missing_values(plan.rules, name)
+            groups.setdefault((questions, type_key, missing_values), []).append(name)
+    for (questions, *_), group in groups.items():
+        if has_text_type(cells := chunk.stack_columns(group, plan.rules).cells):
+            cells = cells if plan.stored.removes_text_guards else remove_text_guards(cells)
+            yield questions, _Stack(group, cells.cast(pa.large_string()))
 
 
-def _collect_shapes(plan: ReadPlan, name: str, cells: pa.Array) -> int:
-    values = list_missing_values(plan.rules, name, ",")
-    return collect_shapes(cells, 1, (*list_sentinels(values), *list_sentinels(values, ",")))[0]
+def _collect_shapes(plan: ReadPlan, stack: _Stack) -> list[int]:
+    values = list_missing_values(plan.rules, stack.names[0], ",")
+    sentinels = *list_sentinels(values), *list_sentinels(values, ",")
+    return collect_shapes(stack.texts, len(stack.names), sentinels)
 
 
 def _find_first_choices(
-    plan: ReadPlan, columns: Mapping[str, pa.Array], patterns: Mapping[str, str]
-) -> dict[str, str]:
-    """Return the key of the first pattern that each column matches, in the order of those rows."""
-    groups: dict[tuple[str, ...], list[str]] = {}
-    for name in columns:
-        groups.setdefault(list_missing_values(plan.rules, name), []).append(name)
-    found: dict[str, tuple[int, str]] = {}
-    for names in groups.values():
-        for start, stop in zip((0, *_PROBE_ROW_COUNTS), (*_PROBE_ROW_COUNTS, None), strict=True):
-            if left := [name for name in names if name not in found and len(columns[name]) > start]:
-                parts = [columns[name][start:stop].cast(pa.large_string()) for name in left]
-                matches = sorted(_find_first_matches(plan, left, parts, patterns), reverse=True)
-                found |= {name: (start + row, choice) for row, name, choice in matches}
-    return {name: found[name][1] for name in sorted(found, key=lambda x: (found[x][0], x))}
-
-
-def _find_first_matches(
-    plan: ReadPlan, names: Sequence[str], parts: Sequence[pa.Array], patterns: Mapping[str, str]
-) -> Iterator[tuple[int, str, str]]:
-    """Yield a row, a column name and a key of patterns. names have the same missing values."""
-    texts, starts = pa.concat_arrays(parts), np.cumsum([0, *map(len, parts)])
-    for choice, pattern in patterns.items():
-        rows = np.flatnonzero(match_pattern(texts, pattern))
-        if plan.rules.missing_values and len(rows) > 0:
+    plan: ReadPlan, stack: _Stack, columns: Iterable[np.integer], patterns: Mapping[str, str]
+) -> _Choices:
+    """Return the first cell that matches one of patterns, for each of these columns of stack."""
+    found, row_count = _Choices(), len(stack.texts) // len(stack.names)
+    bounds = sorted({0, row_count, *(min(count, row_count) for count in _PROBE_ROW_COUNTS)})
+    for start, stop in itertools.pairwise(bounds):
+        if not (left := [column for column in columns if stack.names[column] not in found]):
+            break
+        indices = (np.array(left)[:, None] * row_count + np.arange(start, stop)).ravel()
+        texts, choices = stack.texts.take(indices), np.full(len(indices), -1, np.int8)
+        for choice_index, pattern in enumerate(patterns.values()):
+            choices[match_pattern(texts, pattern)] = choice_index
+        if plan.rules.missing_values and len(rows := np.flatnonzero(choices >= 0)) > 0:
             matched = pc.utf8_trim(texts.take(rows), SPACES)
-            present = remove_missing_evidence(matched, names[0], plan.rules.missing_values)
-            rows = rows[convert_to_mask(pc.is_in(matched, present))]
-        columns, positions = np.unique(starts.searchsorted(rows, "right") - 1, return_index=True)
-        for column, row in zip(columns.tolist(), rows[positions].tolist(), strict=True):
-            yield row - int(starts[column]), names[column], choice
+            present = remove_missing_evidence(matched, stack.names[0], plan.rules.missing_values)
+            choices[rows[~convert_to_mask(pc.is_in(matched, present))]] = -1
+        by_column = choices.reshape(len(left), -1)
+        first_rows = (by_column >= 0).argmax(axis=1)
+        first_choices = by_column[np.arange(len(left)), first_rows].tolist()
+        for column, row, choice_index in zip(left, first_rows.tolist(), first_choices, strict=True):
+            if choice_index >= 0:
+                found[stack.names[column]] = row, list(patterns)[choice_index]
+    return found

@@ -152,7 +152,9 @@ def _resample_columns(
     """Forget what the samples have of rows that are now excluded."""
     index_sum = sum(item.excluded_index_sum for item in evidence) % INDEX_SUM_MODULUS
     totals = sum(item.excluded_count for item in evidence), index_sum
-    if select_rows is None or totals == plan.exclusion_totals:
+    # In a wrong notation, an exclusion may select every row.
+    has_included_rows = totals[0] < sum(item.row_count for item in evidence)
+    if select_rows is None or totals == plan.exclusion_totals or not has_included_rows:
         return plan
     samples = sample_columns(plan, select_rows, engine)
     return assign_kinds(replace(plan, exclusion_totals=totals, currencies={}), samples)
@@ -215,8 +217,8 @@ def _list_hidden_names(source: ReadEvidence, total: NotationEvidence) -> frozens
 
 
 def _survey_selection(plan: ReadPlan, index: int, select_rows: SelectRows) -> NotationEvidence:
-    """Return the evidence of the compared cells on which the exclusion of their row depends."""
-    evidence, names = NotationEvidence(), sorted(plan.roles.compared)
+    """Return the evidence of the rows that only one notation excludes, then of selecting cells."""
+    evidence, selecting, names = NotationEvidence(), NotationEvidence(), sorted(plan.roles.compared)
     assumed = [
         SourceNotation(
             number_format=NumberFormat(mark),
@@ -225,19 +227,21 @@ def _survey_selection(plan: ReadPlan, index: int, select_rows: SelectRows) -> No
         )
         for mark, order in _ASSUMPTIONS
     ]
-    for chunk in read_included_rows(plan, index, names, None):
+    for chunk in read_included_rows(plan, index, list_evidence_names(plan), None):
         first, second = (
             select_rows(dataclasses.replace(chunk, notation=PlannedNotation(plan, item)))
             for item in assumed
         )
+        dependent = chunk.take_rows(np.flatnonzero(first != second))
+        evidence = evidence.add_later(gather_notation_evidence(plan, dependent))
         for name in names:
             nulls = pa.nulls(chunk.row_count, pa.string())
             emptied = chunk.table.drop_columns(name).append_column(name, nulls)
             is_otherwise_included = select_rows(dataclasses.replace(chunk, table=emptied))
-            rows = np.flatnonzero((first != second) | (~first & is_otherwise_included))
+            rows = np.flatnonzero(~first & is_otherwise_included)
             cells = dataclasses.replace(chunk, table=chunk.table.select([name]), rows=rows)
-            evidence = evidence.add_later(gather_notation_evidence(plan, cells))
-    return evidence
+            selecting = selecting.add_later(gather_notation_evidence(plan, cells))
+    return evidence.add_later(selecting)
 
 
 def _is_stale(old: ReadPlan, new: ReadPlan, index: int, evidence: ReadEvidence) -> bool:

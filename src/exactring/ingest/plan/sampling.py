@@ -24,6 +24,7 @@ from exactring.ingest.values.text import build_text_array, encode_texts, get_tex
 
 INFERENCE_ROW_COUNT = 1024
 _MIN_ROW_NUMBER_COUNT = 16
+_SKIPPING_FACTOR = 16  # the first included row may be far from the start
 
 
 class _FirstValues:
@@ -42,8 +43,10 @@ class _FirstValues:
 def iterate_included_rows(
     plan: ReadPlan, names: Collection[str], select_rows: SelectRows | None
 ) -> Iterator[Chunk]:
+    """Yield the chunks of all splits, for a caller that needs only the first ones."""
+    batch_row_count = INFERENCE_ROW_COUNT * (1 if select_rows is None else _SKIPPING_FACTOR)
     for index in range(len(plan.splits)):
-        yield from read_included_rows(plan, index, names, select_rows)
+        yield from read_included_rows(plan, index, names, select_rows, batch_row_count)
 
 
 def sample_columns(

@@ -23,7 +23,10 @@ def build_schema(plan: ReadPlan, by_source: Mapping[int, ReadEvidence]) -> Store
     stored = plan.stored
     included = [(plan.get_notation(index), item.notation) for index, item in by_source.items()]
     excluded = [
-        (plan.get_notation(index).get_selection_notation(), item.excluded_notation)
+        (
+            plan.get_notation(index).get_selection_notation(),
+            _select_ambiguous(plan, item.excluded_notation),
+        )
         for index, item in by_source.items()
     ]
     text_marks = _extend_marks(plan, stored.text_marks, included, {})
@@ -41,6 +44,14 @@ def build_schema(plan: ReadPlan, by_source: Mapping[int, ReadEvidence]) -> Store
         selection_marks=_extend_marks(plan, stored.selection_marks, excluded, text_marks),
         date_orders={name: order for name in orders if (order := get_only_choice(orders[name]))},
         date_rules=copy_date_rules(plan.rules, ValueRules()),
+    )
+
+
+def _select_ambiguous(plan: ReadPlan, cells: NotationEvidence) -> NotationEvidence:
+    """Return the excluded cells that another notation would read as other keys."""
+    return NotationEvidence(
+        text_shapes=frozenset(item for item in cells.text_shapes if item[1] in AMBIGUOUS_PATTERNS),
+        ordered_names=frozenset(x for x in cells.ordered_names if plan.key_kinds[x] == "date"),
     )
 
 

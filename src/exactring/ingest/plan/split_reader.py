@@ -49,21 +49,33 @@ def read_split(
 
 
 def read_included_rows(
-    plan: ReadPlan, index: int, names: Collection[str], select_rows: SelectRows | None
+    plan: ReadPlan,
+    index: int,
+    names: Collection[str],
+    select_rows: SelectRows | None,
+    max_batch_row_count: int | None = None,
 ) -> Iterator[Chunk]:
     """Yield each chunk of a split without its excluded rows, and with at least these columns."""
     split, request = plan.splits[index], plan.build_request()
     # In a CSV file, the other columns decide which lines are records.
     if plan.sources[split.source_index].format != "csv":
         required = {*names, *plan.roles.keys, *plan.roles.compared, *filter(None, [plan.label])}
-        request = replace(request, required_columns=sorted(required), ignored_columns=None)
+        request = replace(
+            request,
+            required_columns=sorted(required),
+            ignored_columns=None,
+            dialect=replace(plan.dialect, footer_rows=0),
+            max_batch_row_count=max_batch_row_count,
+        )
     for chunk in read_chunks(plan, split, request):
         yield chunk.take_rows(np.flatnonzero(select_rows(chunk))) if select_rows else chunk
 
 
 def read_chunks(plan: ReadPlan, split: Split, request: ReadRequest) -> Iterator[Chunk]:
     is_parquet = plan.sources[split.source_index].format == "parquet"
-    loaders = list_loaders(plan, split, request, count_task_threads() > 1)
+    # All tasks wait for the first rows.
+    use_threads = count_task_threads() > 1 or request.max_batch_row_count is not None
+    loaders = list_loaders(plan, split, request, use_threads)
     loaded = map_chunks(operator.call, loaders, PARQUET_READ_AHEAD_SHARE if is_parquet else 1)
     return locate_chunks(plan, split, loaded)
 

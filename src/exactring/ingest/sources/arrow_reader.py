@@ -184,6 +184,7 @@ def _read_parquet(
         groups = list(map(metadata.row_group, range(metadata.num_row_groups)))
         row_bytes = sum(group.total_byte_size for group in groups) / metadata.num_rows
         row_count = _choose_row_count(len(names), row_bytes)
+        row_count = min(row_count, request.max_batch_row_count or row_count)
         sizes = np.array([group.num_rows for group in groups])
         first_group = int(np.searchsorted(sizes.cumsum(), first_row, "right"))
         skipped_count = first_row - int(sizes[:first_group].sum())

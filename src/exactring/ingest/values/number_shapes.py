@@ -83,21 +83,26 @@ def _collect_shapes(
                     break
 
 
-@compile_kernel("boolean(Array(uint8, 1, 'C', readonly=True))")
-def _has_mark(content: Bytes) -> bool:
-    for start in range(0, len(content), _SEARCH_BYTES):
+@compile_kernel(
+    "void(Array(int64, 1, 'C', readonly=True), Array(uint8, 1, 'C', readonly=True), int64[::1])"
+)
+def _count_first_marks(offsets: Int64Array, content: Bytes, counts: Int64Array) -> None:
+    row_count = (len(offsets) - 1) // len(counts)
+    for column in range(len(counts)):
+        start, stop = offsets[column * row_count], offsets[(column + 1) * row_count]
         mark_count = np.int32(0)
-        for byte in content[start : start + _SEARCH_BYTES]:
-            mark_count = np.int32(mark_count + (byte | 2 == _POINT))
-        if mark_count > 0:
-            return True
-    return False
+        while start < stop and mark_count == 0:
+            for byte in content[start : min(start + _SEARCH_BYTES, stop)]:
+                mark_count = np.int32(mark_count + (byte | 2 == _POINT))
+            start += _SEARCH_BYTES
+        counts[column] = mark_count
 
 
-def has_marks(texts: pa.Array) -> bool:
-    """Return whether one of texts has a point or comma. Their buffer may hold other texts too."""
-    offsets, content = get_text_buffers(texts.cast(pa.large_string()))
-    return bool(_has_mark(content[offsets[0] : offsets[-1]]))
+def find_marked_columns(texts: pa.Array, column_count: int) -> Int64Array:
+    """Return those of the columns that texts holds end to end which have a point or comma."""
+    counts = np.zeros(column_count, np.int64)
+    _count_first_marks(*get_text_buffers(texts), counts)
+    return np.flatnonzero(counts)
 
 
 def collect_shapes(texts: pa.Array, column_count: int, sentinels: tuple[float, ...]) -> list[int]:
