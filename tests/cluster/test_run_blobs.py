@@ -1,19 +1,28 @@
 """Where a run's blobs go, and when they are deleted."""
 
+import itertools
 import os
 import shutil
 
 import pytest
+from msgspec.structs import replace
 
 from exactring import api
 from exactring.audit.verify import verify_bundle
+from exactring.cluster.machine.handover.sender import CopySender
 from exactring.cluster.run_reader import open_run
 from exactring.errors import MismatchError
 from exactring.saved_state.checksums import write_checksums
 from exactring.storage.backups.store import MANIFEST_TIMEOUT_S, BackupStore
 from exactring.storage.blob_store import PART_BYTES
+from exactring.storage.directories.history import HistoryStore
 from tests.support.backups import flip_bit, train_job
 from tests.support.cli.job_edits import count_next_exclusions, prepare_customers, write_customer_job
+from tests.support.cluster.handover_copies import TIMEOUT_S
+from tests.support.cluster.handover_copies import create_directories as create_directories
+from tests.support.jobs import build_job
+from tests.support.ledgers import build_ledger
+from tests.support.records import build_history
 
 pytestmark = pytest.mark.slow
 
@@ -61,3 +70,19 @@ def test_blobs_of_a_replaced_revision_are_deleted_everywhere(tmp_path):
     assert not any(backup.rglob(blob_hash))
     shutil.rmtree(tmp_path / "dataset")
     assert count_next_exclusions(tmp_path, backup, "next") == 20
+
+
+def test_handover_copies_the_blobs_and_replaces_a_damaged_one(create_directories):
+    leaver, *others = create_directories([None] * 3)
+    source, job = HistoryStore(leaver.path), build_job()
+    lineage_hash, list_hash = (source.blobs.add_blob(bytes(size)) for size in (1, 2 * PART_BYTES))
+    history = build_history(job, build_ledger(job))
+    record = replace(history.record, lineage_hash=lineage_hash, exclusion_hashes=(list_hash,))
+    source.store_published(replace(history, record=record))
+    for _ in range(2):
+        sender = CopySender(leaver.path, None)
+        assert sender.confirm_copies([other.peer for other in others], TIMEOUT_S).is_complete
+        for other, blob_hash in itertools.product(others, (lineage_hash, list_hash)):
+            (path,) = other.path.rglob(blob_hash)
+            assert path.read_bytes() == source.blobs.read_blob(blob_hash)
+            flip_bit(path)
