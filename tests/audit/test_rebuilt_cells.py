@@ -127,3 +127,28 @@ def test_the_lineage_has_the_counts_and_allow_unmatched_also_after_a_rebuild(tmp
         assert [(x.column, x.record_counts) for x in lineage.exclusion_counts] == [("id", (1, 2))]
         counts = [(item.records, item.included_count) for item in lineage.sources]
         assert counts == [((0, ROW_COUNT), 39), ((ROW_COUNT, 2 * ROW_COUNT), 38)]
+
+
+@pytest.mark.parametrize(
+    "key_formats",
+    [
+        ("00{}", "{}"),
+        ("{}", "00{}"),
+        ("{}.0", "{}"),
+        ("{}-03-01", "{}-03-01T00:00:00+01:00"),
+        ("{}-03-01T00:00:00+01:00", "{}-03-01 00:00:00+01:00"),
+    ],
+)
+def test_keys_of_each_type_rebuild_in_the_first_week_and_the_next(tmp_path, key_formats):
+    filters = [exclude_values("id", key_formats[0].format(1975))]
+    fields = {"keys": ["id"], "excluded_filters": filters}
+    for week, key_format in enumerate(key_formats):
+        keys = [key_format.format(1970 + index) for index in range(ROW_COUNT)]
+        directory = tmp_path / str(week)
+        source = write_rows(directory / "loans.csv", build_rows(0).set_column(0, "id", [keys]))
+        fields = {"preprocessing": build_bundle(directory, source, **fields)}
+        result = rebuild_dataset(fields["preprocessing"], source, directory / "rebuilt")
+        assert (result.manifest.excluded_ranges, result.warnings) == (((5, 6),), [])
+        for path in (directory / "dataset").iterdir():
+            if path.name not in ("lineage.json", "checksums.json"):
+                assert (directory / "rebuilt" / path.name).read_bytes() == path.read_bytes(), path

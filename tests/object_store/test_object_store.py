@@ -423,7 +423,7 @@ def test_windows_follow_any_slices_and_steps(server, directory, tmp_path, seed):
 
 def test_flipped_bit_in_the_page_hashes_is_a_memory_error(directory):
     source = DatasetSource(directory / "dataset", None)
-    source._reader._roots[0, 0] ^= 1
+    source.reader._roots[0, 0] ^= 1
     with pytest.raises(CorruptionError):
         source.read_batch(np.arange(4))
 
