@@ -36,7 +36,7 @@ def test_parts_train_and_replay_like_one_file_locally_and_from_a_store(tmp_path,
 
     def train_on(dataset, directory):
         directory.mkdir()
-        run_command("init", dataset, "--output", directory / "initial.toml")
+        run_command("init", dataset, "--output", directory / "initial.toml", "--trials", 0)
         (job_path := directory / "job.toml").write_text(
             f'steps = 8\nglobal_batch_size = 4096\ndata.path = "{dataset}"\n'
             'model.hidden_sizes = [8]\n[[data.exclusions]]\ncolumn = "id"\nvalues = [7, 15000]\n'

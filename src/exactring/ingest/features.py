@@ -25,6 +25,7 @@ from exactring.kernels.jit import compile_kernel
 Float32Array = NDArray[np.float32]
 NumericKind = Literal["number", "date"]
 Result = TypeVar("Result")
+ValueObserver = Callable[[list[str], FloatArray, bool], None]  # names, values, whether dates
 
 _MAX_VALUE = np.finfo(np.float32).max
 _EMPTY_TEXT = pa.scalar("", pa.large_string())
@@ -107,11 +108,11 @@ class FeatureParser:
             for name in (*numeric_kinds, *categorical_names)
         }
 
-    def parse_chunk(self, chunk: Chunk, unrounded: dict[str, FloatArray] | None = None) -> Features:
-        """unrounded receives the values of each numeric column before they become float32."""
+    def parse_chunk(self, chunk: Chunk, observe_values: ValueObserver | None = None) -> Features:
+        """observe_values receives stacks of numeric columns before they become float32."""
         types = dict(zip(chunk.table.schema.names, chunk.table.schema.types, strict=True))
         categorical_fields = self._parse_keys(chunk, types)
-        values, extremes = self._parse_values(chunk, types, unrounded)
+        values, extremes = self._parse_values(chunk, types, observe_values)
         return Features(values, *categorical_fields, extremes)
 
     def _parse_keys(
@@ -139,7 +140,7 @@ class FeatureParser:
         )
 
     def _parse_values(
-        self, chunk: Chunk, types: dict[str, pa.DataType], unrounded: dict[str, FloatArray] | None
+        self, chunk: Chunk, types: dict[str, pa.DataType], observe_values: ValueObserver | None
     ) -> tuple[Float32Array, NDArray[np.float64]]:
         names = list(self.numeric_kinds)
         values = allocate_array((len(names), chunk.row_count), np.float32)
@@ -156,8 +157,9 @@ class FeatureParser:
         ):
             stacked = stacked.reshape(len(columns), -1)
             _round_values(stacked, columns, values)
-            if unrounded is not None:
-                unrounded.update(zip((names[index] for index in columns), stacked, strict=True))
+            if observe_values is not None:
+                group = [names[index] for index in columns.tolist()]
+                observe_values(group, stacked, self.numeric_kinds[group[0]] == "date")
             extremes[0, columns] = np.fmin.reduce(stacked, axis=1, initial=np.nan)
             extremes[1, columns] = np.fmax.reduce(stacked, axis=1, initial=np.nan)
         return values, extremes.clip(-_MAX_VALUE, _MAX_VALUE)

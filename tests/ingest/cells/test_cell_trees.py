@@ -10,7 +10,7 @@ import pyarrow as pa
 import pytest
 
 from exactring.ingest.cells.hash_trees import RANGE_ENTRY, merge_trees, summarize_tree
-from exactring.ingest.cells.hashing import hash_columns
+from exactring.ingest.cells.hashing import ChunkHasher
 from exactring.ingest.rebuild.cell_comparison import find_differences
 
 
@@ -21,7 +21,13 @@ def summarize_columns(columns, is_included=None, cuts=(), range_stops=None):
     for start, stop in itertools.pairwise([0, *cuts, row_count]):
         rows = start + np.flatnonzero(is_included[start:stop])
         cells = {name: column.take(rows) for name, column in columns.items() if len(rows)}
-        trees.append(hash_columns(cells, {"opened": "date"}, start, is_included[start:stop]))
+        value_names = [name for name in cells if isinstance(cells[name], np.ndarray)]
+        hasher = ChunkHasher(value_names, cells, start, is_included[start:stop])
+        for name in value_names:
+            hasher.add_values([name], cells.pop(name), name == "opened")
+        if cells:
+            hasher.add_cells(list(cells), pa.concat_arrays(cells.values()))
+        trees.append(hasher.build_tree())
     splits = (merge_trees(trees[index : index + 3]) for index in range(0, len(trees), 3))
     return summarize_tree(merge_trees(splits), range_stops)
 
@@ -65,7 +71,9 @@ def test_digests_follow_the_specification():
 
     texts = ["-7.50", "Zoë", "", "a text of more than 15 bytes"] * 500 + [""] * 200 + ["x"] * 270
     values = np.where(np.arange(len(texts)) % 9, np.arange(len(texts)) - 1.0, np.nan)
-    summary = summarize_columns({"amount": values, "note": pa.array(texts)})
+    summary = summarize_columns(
+        {"amount": values, "other": pa.array(texts[::-1]), "note": pa.array(texts)}
+    )
     assert summary.range_stops == [1024, 2470]
     numbers = [
         bytes(8 * [0] if x != x else (255 - b for b in struct.pack("<d", x))) for x in values

@@ -7,7 +7,7 @@ Lineage files store sums of the results, so a change here needs a new reader ver
 import numpy as np
 
 from exactring.job.arrays import Bytes
-from exactring.kernels.jit import helper_kernel, inline_kernel
+from exactring.kernels.jit import inline_kernel
 from exactring.kernels.random import mix_bits
 
 # Any other form is the hash of a pattern of digits, such as that of 9999-99-99.
@@ -52,7 +52,7 @@ def find_float_form(size: float, max_size: float) -> int:
     return NUMBER_FORM if (size < max_size) & (np.rint(size * scale) / scale == size) else NO_FORM
 
 
-@helper_kernel
+@inline_kernel
 def parse_decimal(content: Bytes, start: int, stop: int) -> tuple[float, int]:
     """Return the value and form of a plain decimal that float64 identifies, and else NaN."""
     first = start + (_CLASSES[content[start]] == _HYPHEN)
@@ -83,7 +83,7 @@ def parse_decimal(content: Bytes, start: int, stop: int) -> tuple[float, int]:
     return 0.0 - size if first > start else size, NUMBER_FORM if has_form else NO_FORM
 
 
-@helper_kernel
+@inline_kernel
 def find_text_form(content: Bytes, start: int, stop: int) -> tuple[np.uint64, np.uint64]:
     """Return the form of a non-empty text that is no decimal, and a checksum that ignores case."""
     classes, last_bytes, checksum, pattern = 0, 0, np.uint64(0), np.uint64(0)
@@ -116,7 +116,7 @@ def find_text_form(content: Bytes, start: int, stop: int) -> tuple[np.uint64, np
     return form, checksum
 
 
-@helper_kernel
+@inline_kernel
 def _has_month_name(content: Bytes, start: int, stop: int) -> bool:
     """Return whether a word that starts like a month is the last one before a digit."""
     letters, letter_count, is_month = 0, 0, False
@@ -128,6 +128,6 @@ def _has_month_name(content: Bytes, start: int, stop: int) -> bool:
         elif letter_count < 3:
             letter_count += 1
             letters, is_month = letters << 8 | int(np.int64(content[offset])) | _CASE_BIT, False
-            for month in _MONTHS:
-                is_month |= month == letters
+            for index in range(len(_MONTHS) if letter_count == 3 else 0):
+                is_month |= _MONTHS[index] == letters
     return False

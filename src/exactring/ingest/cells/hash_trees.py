@@ -13,7 +13,10 @@ import numpy as np
 from numpy.typing import NDArray
 
 from exactring.datasets.stored_lineage import RangeHashes
-from exactring.kernels.sha256 import hash_messages
+from exactring.job.arrays import Int64Array
+from exactring.kernels.ir.memory import copy_bytes, get_address
+from exactring.kernels.jit import compile_kernel
+from exactring.kernels.sha256 import allocate_address_table, hash_scattered_messages
 
 Words = NDArray[np.uint64]
 
@@ -47,12 +50,44 @@ class CellTree(msgspec.Struct, frozen=True):
     subtrees: list[Subtree] = []
 
 
-def hash_leaves(cells: Words, nodes: Words) -> None:
-    """Store the digest of each row of cells in that row of nodes, whose sums are complete."""
-    digests = np.empty((*nodes.shape[:-1], DIGEST_WORD_COUNT), np.uint64)
-    content = np.ascontiguousarray(cells).view(np.uint8)
-    hash_messages(content.ravel(), content.shape[-1], digests.view(np.uint8).reshape(-1, 32))
-    nodes[..., :DIGEST_WORD_COUNT] = digests * (nodes[..., FILLED_COUNT, None] > 0)
+@compile_kernel("void(uint64[:, ::1], int64, uint64[:, ::1])")
+def hash_nodes(contents: Words, word_count: int, nodes: Words) -> None:
+    """Hash the first word_count words of each row into that node, which has its sums."""
+    sources, targets, count = (
+        allocate_address_table(len(nodes)),
+        allocate_address_table(len(nodes)),
+        0,
+    )
+    for row in range(len(nodes)):
+        if nodes[row, FILLED_COUNT] > 0:
+            sources[count] = get_address(contents, row * contents.shape[1])
+            targets[count] = get_address(nodes, row * nodes.shape[1])
+            count += 1
+    hash_scattered_messages(sources, targets, count, 8 * word_count)
+
+
+@compile_kernel("void(uint64[:, :, ::1], int64[:, ::1], uint64[:, :, ::1])")
+def _reduce_nodes(nodes: Words, spans: Int64Array, roots: Words) -> None:
+    """For each column, join the power of two of nodes in each span to roots[span, column]."""
+    column_count = len(nodes)
+    for span in range(len(spans)):
+        count = spans[span, 1] - spans[span, 0]
+        level = np.empty((column_count * count, NODE_WORD_COUNT), np.uint64)
+        for column in range(column_count):
+            source = get_address(nodes[column, spans[span, 0]], 0)
+            copy_bytes(get_address(level[column * count], 0), source, 8 * NODE_WORD_COUNT * count)
+        pairs = np.empty((len(level) // 2, 2 * DIGEST_WORD_COUNT), np.uint64)
+        while count > 1:
+            count //= 2
+            for row in range(column_count * count):
+                for word in range(NODE_WORD_COUNT):
+                    left, right = level[2 * row, word], level[2 * row + 1, word]
+                    if word < DIGEST_WORD_COUNT:
+                        pairs[row, word], pairs[row, DIGEST_WORD_COUNT + word] = left, right
+                    level[row, word] = left + right
+            hash_nodes(pairs, 2 * DIGEST_WORD_COUNT, level[: column_count * count])
+        byte_count = 8 * NODE_WORD_COUNT * column_count
+        copy_bytes(get_address(roots[span], 0), get_address(level, 0), byte_count)
 
 
 def build_tree(widths: dict[str, int], records: range, leaves: Words, edges: Words) -> CellTree:
@@ -65,17 +100,14 @@ def build_tree(widths: dict[str, int], records: range, leaves: Words, edges: Wor
         left.append(Subtree(records.start, start, np.hstack([leaves[:, 0], edges[:, 0]])))
     if stop < records.stop:
         right.append(Subtree(stop, records.stop, np.hstack([leaves[:, -1], edges[:, 1]])))
-    nodes = leaves[:, len(left) :][:, : (stop - start) // size]
+    bounds = [start]
     while start < stop:
-        if start // size % 2 or size == max_size:
-            left.append(Subtree(start, start + size, nodes[:, 0].copy()))
-            start, nodes = start + size, nodes[:, 1:]
-        elif stop // size % 2:
-            right.append(Subtree(stop - size, stop, nodes[:, -1].copy()))
-            stop, nodes = stop - size, nodes[:, :-1]
-        else:
-            size, nodes = 2 * size, _join_nodes(nodes[:, 0::2], nodes[:, 1::2])
-    return CellTree(widths, left + right[::-1])
+        start += min(start & -start or max_size, max_size, 1 << (stop - start).bit_length() - 1)
+        bounds.append(start)
+    spans = np.array([*itertools.pairwise(bounds)], np.int64).reshape(-1, 2)
+    roots = np.empty((len(spans), len(widths), NODE_WORD_COUNT), np.uint64)
+    _reduce_nodes(leaves, spans // size - records.start // size, roots)
+    return CellTree(widths, [*left, *map(Subtree, bounds, bounds[1:], roots), *right])
 
 
 def merge_trees(trees: Iterable[CellTree]) -> CellTree:
@@ -120,17 +152,16 @@ def _get_range_size(record_count: int) -> int:
 
 
 def _join_nodes(left: Words, right: Words) -> Words:
-    nodes = left + right
-    children = left[..., :DIGEST_WORD_COUNT], right[..., :DIGEST_WORD_COUNT]
-    hash_leaves(np.concatenate(children, axis=-1), nodes)
-    return nodes
+    roots = np.empty((1, *left.shape), np.uint64)
+    _reduce_nodes(np.stack([left, right], axis=1), np.array([[0, 2]]), roots)
+    return roots.reshape(left.shape)
 
 
 def _finish_leaf(words: Words, widths: dict[str, int]) -> Words:
     nodes = words[:, :NODE_WORD_COUNT].copy()
     for width in set(widths.values()):
         selected = nodes[rows := np.equal(list(widths.values()), width)]
-        hash_leaves(words[rows, NODE_WORD_COUNT:][:, : width * LEAF_RECORD_COUNT], selected)
+        hash_nodes(words[rows, NODE_WORD_COUNT:], width * LEAF_RECORD_COUNT, selected)
         nodes[rows] = selected
     return nodes
 

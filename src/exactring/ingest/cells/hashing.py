@@ -1,13 +1,12 @@
 """From the cells of a chunk to their CellTree (docs/reference/data-formats.md, "Cell hashes")."""
 
 import math
-from collections.abc import Mapping
+from collections.abc import Iterable, Sequence
 
 import msgspec
 import numpy as np
 import pyarrow as pa
 
-from exactring.datasets.manifest import ColumnKind
 from exactring.ingest.cells.forms import NO_FORM, find_float_form, find_text_form, parse_decimal
 from exactring.ingest.cells.hash_trees import (
     FILLED_COUNT,
@@ -21,7 +20,7 @@ from exactring.ingest.cells.hash_trees import (
     CellTree,
     Words,
     build_tree,
-    hash_leaves,
+    hash_nodes,
 )
 from exactring.ingest.keys.key_hashes import hash_keys
 from exactring.ingest.sources.arrow_types import is_byte_type
@@ -60,10 +59,7 @@ def _add_cell(
     nodes[leaf, STABLE_COUNT] += is_stable
 
 
-@compile_kernel(
-    "void(Array(float64, 1, 'C', readonly=True), float64, boolean, int64, int64[::1], uint64[::1],"
-    " uint64[:, ::1])"
-)
+@helper_kernel
 def _encode_values(
     values: FloatArray,
     max_stable_size: float,
@@ -74,7 +70,7 @@ def _encode_values(
     nodes: Words,
 ) -> None:
     for row in range(len(values)):
-        value = values[row] + 0.0
+        value = np.float64(values[row]) + 0.0
         if not math.isnan(value):
             slot, bits = slots[row], ~_get_bits(value)  # 0 is the empty cell
             minutes = np.floor(value * _MINUTES_PER_DAY + _MINUTE_TOLERANCE)
@@ -87,10 +83,7 @@ def _encode_values(
             )
 
 
-@compile_kernel(
-    "void(Array(int64, 1, 'C', readonly=True), Array(uint8, 1, 'C', readonly=True),"
-    " Array(uint64, 1, 'C', readonly=True), int64, int64[::1], uint64[::1], uint64[:, ::1])"
-)
+@helper_kernel
 def _encode_texts(
     offsets: Int64Array,
     content: Bytes,
@@ -99,8 +92,8 @@ def _encode_texts(
     slots: Int64Array,
     cells: Words,
     nodes: Words,
-) -> None:
-    """hashes has two words for each text of more than _MAX_INLINE_BYTES."""
+) -> int:
+    """hashes has two words for each text of more than _MAX_INLINE_BYTES. Returns their count."""
     hash_count = 0
     for row in range(len(slots)):
         slot, start, stop = slots[row], offsets[row], offsets[row + 1]
@@ -121,46 +114,113 @@ def _encode_texts(
                 copy_bytes(get_address(cells, 2 * slot), get_address(content, start), stop - start)
         cells[2 * slot + 1] |= np.uint64(tag) << np.uint64(_TAG_SHIFT)
         _add_cell(nodes, slot // LEAF_RECORD_COUNT, first_index + slot, form, stable, np.uint64(0))
+    return hash_count
 
 
-def hash_columns(
-    columns: Mapping[str, FloatArray | pa.Array],
-    kinds: Mapping[str, ColumnKind],
+_OUTPUT_TYPES = "int64, int64[::1], int64[::1], uint64[:, :, ::1], uint64[:, :, ::1]"
+
+
+@helper_kernel
+def _finish_column(cells: Words, nodes: Words, edges: Words) -> None:
+    hash_nodes(cells, cells.shape[1], nodes)
+    for word in range(cells.shape[1]):
+        edges[0, word], edges[1, word] = cells[0, word], cells[len(cells) - 1, word]
+
+
+@compile_kernel(
+    [
+        f"void(Array(float{bits}, 2, 'C', readonly=True), float64, boolean, {_OUTPUT_TYPES})"
+        for bits in (32, 64)
+    ]
+)
+def _hash_values(
+    stacked: FloatArray,
+    max_stable_size: float,
+    is_date: bool,
     first_index: int,
-    is_included: Mask,
-) -> CellTree:
-    """Hash the records from first_index on. columns has the cells of the included ones.
+    slots: Int64Array,
+    columns: Int64Array,
+    leaves: Words,
+    edges: Words,
+) -> None:
+    cells = np.empty((leaves.shape[1], LEAF_RECORD_COUNT), np.uint64)
+    for index in range(len(columns)):
+        cells.fill(0)
+        values, nodes = stacked[index], leaves[columns[index]]
+        _encode_values(values, max_stable_size, is_date, first_index, slots, cells.ravel(), nodes)
+        _finish_column(cells, nodes, edges[columns[index]])
 
-    A NumPy array has the parsed values of a number feature, or of a date in days if kinds says so.
-    """
-    records, names = range(first_index, first_index + len(is_included)), sorted(columns)
-    leaf_start = first_index - first_index % LEAF_RECORD_COUNT
-    slots = np.flatnonzero(is_included) + (first_index - leaf_start)
-    leaf_count = -(-(records.stop - leaf_start) // LEAF_RECORD_COUNT)
-    leaves = np.zeros((len(names), leaf_count, NODE_WORD_COUNT), np.uint64)
-    edges = np.zeros((len(names), 2, MAX_LEAF_WORD_COUNT), np.uint64)
-    widths = {name: 1 if isinstance(columns[name], np.ndarray) else 2 for name in names}
-    for row, name in enumerate(names):
-        column, cells = (
-            columns[name],
-            np.zeros((leaf_count, widths[name] * LEAF_RECORD_COUNT), "u8"),
+
+@compile_kernel(
+    "void(Array(int64, 1, 'C', readonly=True), Array(uint8, 1, 'C', readonly=True),"
+    f" Array(uint64, 1, 'C', readonly=True), {_OUTPUT_TYPES})"
+)
+def _hash_texts(
+    offsets: Int64Array,
+    content: Bytes,
+    hashes: Words,
+    first_index: int,
+    slots: Int64Array,
+    columns: Int64Array,
+    leaves: Words,
+    edges: Words,
+) -> None:
+    cells, count = np.empty((leaves.shape[1], MAX_LEAF_WORD_COUNT), np.uint64), 0
+    for index in range(len(columns)):
+        cells.fill(0)
+        starts, nodes = offsets[index * len(slots) :], leaves[columns[index]]
+        count += _encode_texts(
+            starts, content, hashes[2 * count :], first_index, slots, cells.ravel(), nodes
         )
-        assert len(column) == len(slots), f"column {name!r} has {len(column)} cells"
-        outputs = leaf_start, slots, cells.ravel(), leaves[row]
-        if isinstance(column, np.ndarray):
-            is_date = kinds.get(name) == "date"
-            max_size = 0.0 if is_date else _MAX_STABLE_SIZES[column.itemsize]
-            with np.errstate(invalid="ignore"):  # a signalling NaN
-                _encode_values(np.ascontiguousarray(column, "f8"), max_size, is_date, *outputs)
-        else:
-            texts = _convert_to_texts(column)
-            offsets, content = get_text_buffers(texts)
-            _encode_texts(offsets, content, _hash_long_texts(texts), *outputs)
-            if pa.types.is_floating(column.type):  # such as seconds that a tool saves as ticks
-                leaves[row, :, FORM_SUM] *= np.uint64(_FLOAT_FORM_FACTOR)
-        hash_leaves(cells, leaves[row])
-        edges[row, :, : cells.shape[1]] = cells[[0, -1]]
-    return build_tree(widths, records, leaves, edges)
+        _finish_column(cells, nodes, edges[columns[index]])
+
+
+class ChunkHasher:
+    """Hashes the records from first_index on. It receives the cells of the included ones.
+
+    Each call takes several columns end to end, because each kernel must regain the GIL.
+    """
+
+    def __init__(
+        self,
+        value_names: Iterable[str],
+        text_names: Iterable[str],
+        first_index: int,
+        is_included: Mask,
+    ) -> None:
+        widths = dict.fromkeys(text_names, 2) | dict.fromkeys(value_names, 1)
+        self._widths = dict(sorted(widths.items()))
+        self._columns = {name: index for index, name in enumerate(self._widths)}
+        self._records = range(first_index, first_index + len(is_included))
+        self._leaf_start = first_index - first_index % LEAF_RECORD_COUNT
+        self._slots = np.flatnonzero(is_included) + (first_index - self._leaf_start)
+        leaf_count = -(-(self._records.stop - self._leaf_start) // LEAF_RECORD_COUNT)
+        self._leaves = np.zeros((len(widths), leaf_count, NODE_WORD_COUNT), np.uint64)
+        self._edges = np.zeros((len(widths), 2, MAX_LEAF_WORD_COUNT), np.uint64)
+
+    def add_values(self, names: Sequence[str], stacked: FloatArray, is_date: bool = False) -> None:
+        """Add parsed numbers, or dates in days."""
+        stacked = np.ascontiguousarray(stacked).reshape(len(names), len(self._slots))
+        max_size = 0.0 if is_date else _MAX_STABLE_SIZES[stacked.itemsize]
+        _hash_values(stacked, max_size, is_date, *self._list_outputs(names))
+
+    def add_cells(self, names: Sequence[str], stacked: pa.Array) -> None:
+        """Add cells of any type."""
+        assert len(stacked) == len(names) * len(self._slots), f"{names} have {len(stacked)} cells"
+        texts, outputs = _convert_to_texts(stacked), self._list_outputs(names)
+        offsets, content = get_text_buffers(texts)
+        _hash_texts(offsets, content, _hash_long_texts(texts), *outputs)
+        if pa.types.is_floating(stacked.type):  # such as seconds that a tool saves as ticks
+            self._leaves[outputs[2], :, FORM_SUM] *= np.uint64(_FLOAT_FORM_FACTOR)
+
+    def build_tree(self) -> CellTree:
+        return build_tree(self._widths, self._records, self._leaves, self._edges)
+
+    def _list_outputs(
+        self, names: Sequence[str]
+    ) -> tuple[int, Int64Array, Int64Array, Words, Words]:
+        columns = np.array([self._columns[name] for name in names], np.int64)
+        return self._leaf_start, self._slots, columns, self._leaves, self._edges
 
 
 def _convert_to_texts(cells: pa.Array) -> pa.Array:
@@ -170,7 +230,8 @@ def _convert_to_texts(cells: pa.Array) -> pa.Array:
     if pa.types.is_timestamp(cells.type):  # in UTC, so that no time zone database is read
         cells = cells.view(pa.timestamp(cells.type.unit))
     try:
-        return cells.cast(pa.large_string()).fill_null("")
+        texts = cells.cast(pa.large_string())
+        return texts.fill_null("") if texts.null_count else texts
     except pa.ArrowException:  # such as a list
         return pa.array(map(_format_cell, cells), pa.large_string())
 

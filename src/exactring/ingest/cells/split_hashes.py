@@ -2,7 +2,7 @@
 
 import dataclasses
 import itertools
-from collections.abc import Mapping, Sequence
+from collections.abc import Sequence
 from typing import NamedTuple, Self
 
 import msgspec
@@ -14,15 +14,16 @@ from exactring.datasets.stored_lineage import RangeHashes, SourceRecord
 from exactring.engines.engine import map_chunks
 from exactring.errors import InputError
 from exactring.ingest.cells.hash_trees import CellTree, merge_trees, summarize_tree
-from exactring.ingest.cells.hashing import hash_columns
+from exactring.ingest.cells.hashing import ChunkHasher
 from exactring.ingest.dataset_output import is_io_error
 from exactring.ingest.options import normalize_name
 from exactring.ingest.plan.read_plan import ReadPlan
 from exactring.ingest.plan.split_reader import read_chunks
 from exactring.ingest.rebuild.record_indices import IncludedRecords, RecordLocator
+from exactring.ingest.sources.arrow_types import is_byte_type
 from exactring.ingest.sources.chunk import Chunk, Mask
 from exactring.ingest.sources.file_hashes import SourceHasher, get_file_size
-from exactring.ingest.values.numbers import FloatArray, parse_numbers
+from exactring.ingest.values.numbers import parse_numbers
 from exactring.object_store import S3Path
 
 _MAX_DOWNLOADED_FILE_BYTES = 256 << 20
@@ -49,15 +50,21 @@ class InputHashes(NamedTuple):
         return replace(hashes, columns=columns, has_ignored_columns=True)
 
 
-def hash_cells(
-    plan: ReadPlan, records: IncludedRecords, numbers: Mapping[str, FloatArray]
-) -> CellTree:
-    """Hash the columns that a scan reads. numbers has the unrounded numeric features."""
-    chunk, columns = records.chunk, dict[str, FloatArray | pa.Array](numbers)
-    for name in _list_used_names(plan) - numbers.keys():
-        column = chunk.get_column(name, plan.rules)
-        columns[name] = parse_numbers(column) if name == plan.weight else column.cells
-    return hash_columns(columns, plan.feature_kinds, records.first_index, records.is_included)
+def start_chunk_hasher(plan: ReadPlan, records: IncludedRecords) -> ChunkHasher:
+    """Return a hasher of the used columns, to which the caller adds the numeric features."""
+    names = [name for name, kind in plan.feature_kinds.items() if kind != "text"]
+    names += filter(None, [plan.weight])
+    return ChunkHasher(names, _list_used_names(plan), records.first_index, records.is_included)
+
+
+def finish_chunk_hasher(hasher: ChunkHasher, plan: ReadPlan, chunk: Chunk) -> CellTree:
+    """Add the other used columns of chunk, which has the included rows."""
+    names = {x for x in _list_used_names(plan) if plan.feature_kinds.get(x, "text") == "text"}
+    if plan.weight is not None and plan.weight in names:
+        hasher.add_values([plan.weight], parse_numbers(chunk.get_column(plan.weight, plan.rules)))
+        names.remove(plan.weight)
+    _add_columns(hasher, chunk, names, plan)
+    return hasher.build_tree()
 
 
 class SplitHasher:
@@ -98,7 +105,7 @@ class SplitHasher:
         return chunk
 
     def add_cells(self, cells: CellTree, is_included: Mask) -> None:
-        """Add the results of hash_cells in order."""
+        """Add the results of finish_chunk_hasher in order."""
         self._cells = merge_trees([self._cells, cells])
         self._masks.append(is_included)
 
@@ -125,7 +132,7 @@ class SplitHasher:
         names -= {*map(normalize_name, source.partition_values)}
         first_index = self._cells.subtrees[0].start
         if not names:
-            return hash_columns({}, {}, first_index, is_included)
+            return ChunkHasher((), (), first_index, is_included).build_tree()
 
         def hash_chunk(chunk: Chunk) -> CellTree:
             start = chunk.first_index
@@ -136,8 +143,8 @@ class SplitHasher:
                 mask = np.pad(mask, (0, chunk.row_count - len(mask)))
                 chunk = chunk.take_rows(np.flatnonzero(mask))
             present = names.intersection(chunk.table.column_names)
-            columns = {name: chunk.get_column(name, plan.rules).cells for name in present}
-            return hash_columns(columns, {}, start, mask)
+            _add_columns(hasher := ChunkHasher((), present, start, mask), chunk, present, plan)
+            return hasher.build_tree()
 
         request = dataclasses.replace(plan.build_request(), ignored_columns=frozenset())
         if source.format != "csv":  # there, the other columns decide which lines are records
@@ -173,6 +180,17 @@ def merge_split_hashes(plan: ReadPlan, splits: Sequence[SplitHashes]) -> InputHa
     ignored = [item.ignored_cells for item in splits if item.ignored_cells is not None]
     ignored_cells = merge_trees(ignored) if len(ignored) == len(splits) else None
     return InputHashes(records, merge_trees(item.cells for item in splits), ignored_cells)
+
+
+def _add_columns(hasher: ChunkHasher, chunk: Chunk, names: set[str], plan: ReadPlan) -> None:
+    groups: dict[object, list[str]] = {}
+    for name in names:
+        data_type = chunk.table.field(name).type
+        # Whether such a column becomes text depends on its cells.
+        has_bytes = pa.types.is_dictionary(data_type) and is_byte_type(data_type.value_type)
+        groups.setdefault(name if has_bytes else data_type, []).append(name)
+    for group in groups.values():
+        hasher.add_cells(group, chunk.stack_columns(group, plan.rules).cells)
 
 
 def _list_used_names(plan: ReadPlan) -> set[str]:

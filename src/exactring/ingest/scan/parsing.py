@@ -6,7 +6,7 @@ from pathlib import Path
 
 import numpy as np
 
-from exactring.ingest.features import FeatureParser, NumericKind
+from exactring.ingest.features import FeatureParser, NumericKind, ValueObserver
 from exactring.ingest.fit.labels import LabelValues
 from exactring.ingest.fit.vocabularies.stored import StoredVocabularies
 from exactring.ingest.fit.weight_rounding import WeightRounding
@@ -21,7 +21,6 @@ from exactring.ingest.rebuild.record_indices import (
 )
 from exactring.ingest.scan.parsed_rows import ParsedRows
 from exactring.ingest.sources.chunk import Chunk, Mask
-from exactring.ingest.values.numbers import FloatArray
 from exactring.ingest.values.targets import parse_labels, round_weights, scale_weights
 from exactring.job.arrays import UNIT_SAMPLE_WEIGHT
 
@@ -84,9 +83,9 @@ class RowParser:
         self,
         records: IncludedRecords,
         selection: Selection,
-        unrounded: dict[str, FloatArray] | None = None,
+        observe_values: ValueObserver | None = None,
     ) -> ParsedRows:
-        """unrounded is that of FeatureParser.parse_chunk."""
+        """observe_values is that of FeatureParser.parse_chunk."""
         plan, rules, chunk = self._plan, self._rules, records.chunk
         labels, texts = parse_labels(chunk.get_column(plan.label, rules), *plan.label_values)
         self.seen_labels.update(texts)
@@ -95,7 +94,7 @@ class RowParser:
             scaled = scale_weights(chunk.get_column(plan.read_plan.weight, rules))
             self.weight_rounding.add_weights(scaled, labels)
             weights[:] = round_weights(scaled)
-        features = self._parser.parse_chunk(chunk, unrounded)
+        features = self._parser.parse_chunk(chunk, observe_values)
         if plan.vocabularies is not None:
             find_categories = plan.vocabularies.find_categories
             refuse_ambiguous_categories(chunk, plan.categorical_names, rules, find_categories)

@@ -16,7 +16,12 @@ from exactring.engines.engine import map_chunks
 from exactring.engines.task_files import TaskFileWriter, open_task_file, write_task_file
 from exactring.errors import InputError
 from exactring.ingest.cells.hash_trees import CellTree
-from exactring.ingest.cells.split_hashes import SplitHasher, SplitHashes, hash_cells
+from exactring.ingest.cells.split_hashes import (
+    SplitHasher,
+    SplitHashes,
+    finish_chunk_hasher,
+    start_chunk_hasher,
+)
 from exactring.ingest.dataset_output import is_io_error
 from exactring.ingest.features import Float32Array
 from exactring.ingest.fit import diagnosis
@@ -38,7 +43,6 @@ from exactring.ingest.scan.parsed_rows import (
 )
 from exactring.ingest.scan.parsing import RowParser, ScanPlan
 from exactring.ingest.sources.chunk import CellError, Chunk
-from exactring.ingest.values.numbers import FloatArray
 from exactring.ingest.values.targets import parse_labels, parse_weights
 from exactring.job.arrays import Int64Array
 
@@ -179,16 +183,22 @@ class _Scanner:
         except CellError as error:
             problems.append(Problem(str(error), error.column_name))
             records, selection = plan.select_records(chunk, refuses_cells=False)
-        included, cells, numbers = records.chunk, CellTree(), dict[str, FloatArray]()
+        included, cells, hasher = (
+            records.chunk,
+            CellTree(),
+            start_chunk_hasher(plan.read_plan, records),
+        )
         included.refuse_footer()
         try:
-            rows = self._parser.parse_rows(records, selection, numbers)
+            rows = self._parser.parse_rows(records, selection, hasher.add_values)
         except CellError as error:
             values, found = self._inspect_cells(included)
             problems += found or [Problem(str(error), error.column_name)]
         else:
-            values, cells = rows.features.values, hash_cells(plan.read_plan, records, numbers)
-            numbers.clear()
+            values, cells = (
+                rows.features.values,
+                finish_chunk_hasher(hasher, plan.read_plan, included),
+            )
             self._counter.add_features(rows.features)
             self._cache_rows(rows)
         evidence = gather_evidence(
