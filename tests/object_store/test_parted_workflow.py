@@ -57,4 +57,11 @@ def test_parts_train_and_replay_like_one_file_locally_and_from_a_store(tmp_path,
             assert all(len(extents) > 3 for extents in read_part_table(dataset).values())
             assert not (dataset / "records.bin").exists()
             assert train_on(dataset, tmp_path / f"{dataset.name}-run")[1] == expected
-            run_command("replay", bundle, "--data", dataset, "--workers", 2)
+            run_command(
+                "replay",
+                bundle,
+                "--data",
+                dataset,
+                "--run-dir",
+                tmp_path / f"{dataset.name}-replay",
+            )
