@@ -25,8 +25,8 @@ from exactring.cluster.worker.allocator import configure_allocator
 from exactring.cluster.worker.cancellation import Cancellation
 from exactring.cluster.worker.pages.page_exchange import Peers
 from exactring.cluster.worker.pages.page_prefetch import PagePrefetcher
-from exactring.datasets.dataset import PageReader, PageTable
-from exactring.datasets.manifest import RECORDS_NAME, read_data_summary
+from exactring.datasets.dataset import DatasetSource, PageTable
+from exactring.datasets.manifest import read_data_summary
 from exactring.datasets.source import open_source
 from exactring.numerics.sampling.schedule import Schedule
 from exactring.object_store import parse_path
@@ -99,11 +99,10 @@ def load_kernels(arguments: argparse.Namespace) -> None:
     job = build_job(read_data_summary(arguments.dataset), None, arguments.batch)
     indices = Schedule(job).select_samples(1, 0).get_indices(0, 1)
     open_source(job, arguments.dataset).read_batch(indices)
-    reader = PageReader(arguments.dataset, None)
-    table = PageTable(np.zeros(1, np.int64), reader.allocate_pages(1))
-    with (arguments.dataset / RECORDS_NAME).open("rb") as file:
-        reader.load_pages(file.fileno(), 0, table)
-    reader.find_bad_page(table)
+    source = DatasetSource(arguments.dataset, None)
+    table = PageTable(np.zeros(1, np.int64), source.reader.allocate_pages(1))
+    source.load_pages(table)
+    source.reader.find_bad_page(table)
 
 
 def main() -> None:

@@ -42,3 +42,17 @@ hashes the file. An object that is one split is downloaded once for hash and sca
 
 ## Figures
 
+The first version called a kernel for each column, and NumPy for each level of the tree. On one thread that cost 1.7 us for a row of 54 columns, which looked fine. On many threads it made
+`prepare` 1.6 to 2 times as slow, because each call must regain the GIL. Now a kernel takes all columns of one type, and another one all subtrees: 1.3 us, of which 11 categorical columns take 0.6 and 40 numbers 0.4.
+
+One million rows of 54 columns with 0.1% erasures, on four threads of a busy host, alternating. The gain is that of all of reader 5:
+
+| | Wall time, s | Processor time, s | Downloads from a store, over the input |
+|---|---|---|---|
+| Commit d4ffc713 | 10.2, 9.5, 9.2 | 22.4, 22.1, 22.6 | 6.5 |
+| Reader 5 | 6.8, 6.2, 6.1 | 14.7, 13.7, 13.1 | 4.5 |
+
+The scan and the file hashes together account for 2 of those downloads, because each range is read twice and compared.
+
+Without an exclusion, reader 4 hashed no cell, so there the hashes are a new cost. Single runs with and without them took 2.9 and 2.4 s for 3 million Parquet rows, 2.3 and 1.8 s for a million CSV rows, 7.6 s both for
+50 small files, and 10.0 and 8.4 s for a wide table. We keep them, because only they can tell an auditor which column and records of a restated file differ, and they cannot be computed once the original is gone.
