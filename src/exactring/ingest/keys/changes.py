@@ -28,7 +28,7 @@ def extend_profile(profile: KeyProfile, total: ColumnEvidence, is_snapshot: bool
     shapes = {(item.pattern, item.size): item.max_leading_digits for item in profile.shapes}
     for code, item in total.shapes.items():
         shape = decode_shape(code)
-        shapes[shape] = max(shapes.get(shape, 0), item.max_leading_digits)
+        shapes[shape] = max(shapes.get(shape, 0), *item.leading_digits)
     samples = profile.sample, b"" if is_snapshot else profile.current_sample
     sample, current = (thin_sample(decode_rows(x + total.sample)).tobytes() for x in samples)
     return KeyProfile(
@@ -102,7 +102,8 @@ class KeyComparison:
     def _find_contained_value(self) -> Change | None:
         """B7 is another key than an excluded A7 that is still there. LN7 may be an excluded 7."""
         for index, evidence in enumerate(self._files):
-            keys = []
+            affix_count, keys = len({*evidence.affixes, *self._profile.affixes}), []
+            has_new_affix = affix_count > min(len(self._profile.affixes), MAX_AFFIX_COUNT)
             for entry_index, shape, key in evidence.containing_keys:
                 pattern, size = decode_shape(shape)
                 if pattern not in self._sizes:
@@ -110,7 +111,9 @@ class KeyComparison:
                 elif size > max(self._sizes[pattern]):
                     is_changed = not self._continues_counter(pattern)
                 else:
-                    is_changed = entry_index not in self._total.found_indices
+                    is_changed = entry_index not in self._total.found_indices and (
+                        has_new_affix or not self._fills_size(pattern)
+                    )
                 keys += [key] * is_changed
             if keys:
                 return Change("that contain an excluded key", keys, index)
@@ -159,7 +162,8 @@ class KeyComparison:
             share = new_count / sum(item.row_count for item in evidence.shapes.values())
             patterns, sizes = zip(*map(decode_shape, shapes), strict=True)
             # _find_contained_value has compared the digits of these with the excluded keys.
-            are_compared = all("9" in x for x in patterns) and 0 < min_size <= min(sizes)
+            are_compared = all("9" in x and x not in self._sizes for x in patterns)
+            are_compared &= 0 < min_size <= min(sizes)
             is_unusual = share > _MAX_CHANCE_SHARE
             if self._is_regular and self._has_identifiers:
                 is_unusual |= any(x and len(self._sizes.get(x, ())) < 2 for x in patterns)
@@ -201,23 +205,26 @@ class KeyComparison:
         shapes = [(*decode_shape(shape), item) for shape, item in self._total.shapes.items()]
         longer = [(10**count, x) for other, count, x in shapes if other == pattern and count > size]
         return (
-            min(scale * item.min_leading_digits for scale, item in longer),
-            max(scale * (item.max_leading_digits + 1) for scale, item in longer),
+            min(scale * min(item.leading_digits) for scale, item in longer),
+            max(scale * (max(item.leading_digits) + 1) for scale, item in longer),
             sum(item.row_count for _, item in longer),
         )
 
+    def _fills_size(self, pattern: str) -> bool:
+        """Return whether the keys have passed from the earlier maximum to 99... without a jump."""
+        size, digits = max(self._sizes[pattern].items())
+        items = (
+            x for code, x in self._total.shapes.items() if decode_shape(code) == (pattern, size)
+        )
+        count = sum(other > digits for item in items for other in item.leading_digits)
+        return digits >= 80 or 2 * count >= 99 - digits
+
     def _continues_counter(self, pattern: str) -> bool:
         """A counter passes from 99... to 10..., and soon ends unless it leaves few gaps."""
-        size = max(self._sizes[pattern])
-        shapes = self._total.shapes.items()
-        digits = [
-            x.max_leading_digits for code, x in shapes if decode_shape(code) == (pattern, size)
-        ]
         first, last, row_count = self._describe_longer_keys(pattern)
         return (
-            "9" in pattern
-            and max([self._sizes[pattern][size], *digits]) >= 80
-            and first == 100 * 10**size
+            self._fills_size(pattern)
+            and first == 100 * 10 ** max(self._sizes[pattern])
             and (last <= 5 * first or 200 * row_count >= last - first)
         )
 

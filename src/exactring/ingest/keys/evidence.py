@@ -27,15 +27,13 @@ ExampleName = Literal["variant", "resembling", "round", "inexact"]
 
 class ShapeEvidence(NamedTuple):
     row_count: int
-    min_leading_digits: int
-    max_leading_digits: int
+    leading_digits: frozenset[int]  # the first two of each key
     example: str
 
     def merge_with(self, other: "ShapeEvidence") -> "ShapeEvidence":
         return ShapeEvidence(
             self.row_count + other.row_count,
-            min(self.min_leading_digits, other.min_leading_digits),
-            max(self.max_leading_digits, other.max_leading_digits),
+            self.leading_digits | other.leading_digits,
             self.example,
         )
 

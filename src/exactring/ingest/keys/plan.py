@@ -114,10 +114,11 @@ def resolve_key_plan(
 
     plan is the revised read plan, and evidence has that of the scans with key_plan.
     """
+    pairs = zip(key_plan.columns, key_plan.summaries, strict=True)
+    if any(item.readings != (*_list_readings(plan, column.stored),) for column, item in pairs):
+        key_plan = plan_keys(plan, options, carried, work_directory)
     columns, summaries = [], []
     for column, summary in zip(key_plan.columns, key_plan.summaries, strict=True):
-        if summary.readings != (*_list_readings(plan, column.stored),):
-            return plan_keys(plan, options, carried, work_directory)
         total = merge_columns([item.get_column(column.name) for item in evidence if item])
         if column.stored.type == "integer" and total.counts.get("text"):
             # Padding still distinguishes no keys in this input, as in the earlier ones.

@@ -109,8 +109,7 @@ def _count_shapes(
     has_digits[groups, described.leading_digits[indices]] = True
     fields = (
         np.bincount(groups, row_counts[indices]).astype(np.int64).tolist(),
-        has_digits.argmax(axis=1).tolist(),
-        (99 - has_digits[:, ::-1].argmax(axis=1)).tolist(),
+        [frozenset(np.flatnonzero(mask).tolist()) for mask in has_digits],
         keys.keys.take(firsts).fill_null("").to_pylist(),
     )
     return dict(zip(encoded.dictionary.to_pylist(), map(ShapeEvidence, *fields), strict=True))
@@ -128,18 +127,22 @@ def _list_containing_keys(
     entry_indices = find_rows(list_known_entries(column), values)[0]
     if len(profile.affixes) > MAX_AFFIX_COUNT:
         is_new = is_resembling & (described.digit_counts >= _MIN_IDENTIFYING_DIGIT_COUNT)
-        max_sizes = {}
+        longest = {}
     else:
         is_new = ~np.isin(described.affixes, profile.affixes)
-        max_sizes = {item.pattern: item.size for item in profile.shapes if "9" in item.pattern}
+        longest = {item.pattern: item for item in profile.shapes if "9" in item.pattern}
     found = []
     for shape in pc.unique(described.shapes[is_included]).to_pylist() if len(values) > 0 else ():
         pattern, size = decode_shape(shape)
-        width = max_sizes[pattern] if size > max_sizes.get(pattern, size) else 0
-        if width or is_new.any():
-            indices = np.flatnonzero(
-                (described.shapes == shape) & is_included & (is_new | (width > 0))
+        is_checked, width = is_new, 0
+        if (earlier := longest.get(pattern)) and size >= earlier.size:
+            # An appended digit makes a key about ten times larger.
+            limit = 8 * earlier.max_leading_digits if size == earlier.size else 0
+            is_checked, width = (
+                is_new | (described.leading_digits >= limit),
+                earlier.size * (limit < 100),
             )
+        if len(indices := np.flatnonzero(is_checked & is_included & (described.shapes == shape))):
             rows = find_containing_keys(described.forms.take(indices), values, width)
             texts = keys.keys.take(indices[rows[rows >= 0]]).to_pylist()
             pairs = zip(entry_indices[rows >= 0].tolist(), texts, strict=True)

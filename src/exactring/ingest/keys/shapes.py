@@ -122,6 +122,8 @@ def _find_numbers(
             if 0 < width <= stop:
                 spans.append((stop - width, stop))
         spans.append(longest)
+        if width > 0 and count > 1:
+            spans.append((0, count - 1))
         for start, stop in spans:
             number = np.uint64(0)
             for index in positions[start:stop]:
@@ -135,7 +137,8 @@ def _find_numbers(
 def find_containing_keys(forms: pa.Array, sample: Rows, width: int) -> Int64Array:
     """Return for each entry of sample the index of one of forms that contains its number, or -1.
 
-    The number is all the digits of a form, its longest run of them, or any width adjacent ones.
+    The number is all the digits of a form, or its longest run of them. With a width, it may also be
+    that many adjacent ones, or all but the last.
     """
     rows = np.full(len(sample), -1)
     _find_numbers(*get_text_buffers(forms), width, np.ascontiguousarray(sample[:, 0]), rows)
