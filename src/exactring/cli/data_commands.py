@@ -30,6 +30,7 @@ if TYPE_CHECKING:
     from exactring.ingest.prepare import PrepareResult
 
 _PRINTED_INDEX_COUNT = 1 << 16
+_PRINTED_FILE_COUNT = 20
 
 
 def _declare_option(name: str, metavar: str, description: str) -> Any:
@@ -332,6 +333,7 @@ def _print_dataset(result: "PrepareResult", as_json: bool) -> None:
     if labels := manifest.preprocessing.negative_labels:
         summary["negative_labels"] = list(labels)
     if as_json:
+        summary |= {"exclusion_counts": result.exclusion_counts} if result.exclusion_counts else {}
         print_json({"columns": columns, **summary, "warnings": result.warnings})
         return
     # A name from a file must not reach the terminal as a control sequence.
@@ -340,6 +342,16 @@ def _print_dataset(result: "PrepareResult", as_json: bool) -> None:
     for name, description in zip(names, columns.values(), strict=True):
         print(f"{name:<{width}}  {description}")
     print("", *(f"{name:<{width}}  {value}" for name, value in summary.items()), sep="\n")
+    for item in result.exclusion_counts:
+        pairs = zip(result.source_names, item.record_counts, strict=True)
+        files = [
+            f"{count} in {name!r}" for name, count in itertools.islice(pairs, _PRINTED_FILE_COUNT)
+        ]
+        files += ["and the rest as in lineage.json"] * (len(item.record_counts) > len(files))
+        print(
+            f"{'carried' if item.is_carried else 'new'} exclusion {item.exclusion!r} on column "
+            f"{item.column!r} selects {sum(item.record_counts)} records: {', '.join(files)}"
+        )
 
 
 COMMANDS = {"prepare": run_prepare, "samples": run_samples}

@@ -8,9 +8,11 @@ from msgspec import UNSET
 from msgspec.structs import replace
 
 from exactring.compat.readers.exclusions.local_days import DAY_READING, TIME_READING
+from exactring.compat.readers.exclusions.range_variants import build_range_variant_matchers
 from exactring.compat.readers.fitting.reuse import StoredFeatures
 from exactring.datasets.bundle_files import is_bundle
 from exactring.datasets.manifest import Manifest, ValueRules, read_manifest
+from exactring.datasets.package import read_dataset_package
 from exactring.datasets.stored_exclusions import (
     StoredExclusion,
     StoredExclusions,
@@ -26,6 +28,7 @@ from exactring.ingest.keys.digest_tables import (
     VALUE_BITS,
     Rows,
     build_rows,
+    decode_rows,
     find_rows,
     open_temporary_table,
     sort_rows,
@@ -35,7 +38,7 @@ from exactring.ingest.keys.digest_tables import (
 from exactring.ingest.keys.forms import ValueReading
 from exactring.ingest.keys.lifting import collect_rows
 from exactring.ingest.keys.plan import CarriedExclusions
-from exactring.ingest.keys.ranges import get_range_kind, read_range
+from exactring.ingest.keys.ranges import get_range_kind, list_order_marks, read_range
 from exactring.ingest.options import PrepareOptions
 from exactring.ingest.values.notation import FixedNotation
 from exactring.object_store import parse_path
@@ -52,6 +55,7 @@ def read_carried_exclusions(options: PrepareOptions, work_directory: Path) -> Ca
     if (manifest := read_manifest(directory)).format_version > 3:
         if directory.name == _BUNDLE_SUBDIRECTORY and is_bundle(directory.parent):
             return CarriedExclusions(read_bundle_exclusions(directory.parent), directory)
+        read_dataset_package(directory)  # refuses a lost or altered file
         return CarriedExclusions(read_dataset_exclusions(directory), directory)
     features = StoredFeatures(path)
     rules = get_reading_rules(features.preprocessing, manifest.format_version, features.notation)
@@ -63,8 +67,16 @@ def read_carried_exclusions(options: PrepareOptions, work_directory: Path) -> Ca
     kept = (item for item in stored.items if item.kind in ("range", "missing", "distinct"))
     texts = [replace(item, kind="distinct") for item in stored.items if item.kind == "text"]
     items = tuple(map(_convert_range, subtract_items(kept, texts)))
+    # A text range stays decided if its first input had neither other keys nor misordered ones.
+    decided, undecided = list[StoredExclusion](), list[StoredExclusion]()
+    for variants in build_range_variant_matchers(stored.items, (), rules):
+        table = collect_rows(stored.items, variants.name, "distinct")
+        is_stored = find_rows(table, decode_rows(variants.digest_differences().digests))[1]
+        is_plain = is_stored[0] and not is_stored[1:].any()
+        (decided if is_plain else undecided).append(_convert_range(variants.item))
+    items += tuple(list_order_marks(decided, ()))
     converted = replace(stored, items=items, columns=columns or UNSET)
-    return CarriedExclusions(converted, work_directory, are_lifts_applied=True)
+    return CarriedExclusions(converted, work_directory, True, tuple(undecided))
 
 
 def find_dropped_column(
@@ -160,5 +172,5 @@ def _convert_column(
         kind=kind,
         type="day" if has_days else None,
         table_hash=write_table(directory, [rows]),
-        is_converted=len(rows) > 0 or has_key_range,
+        is_converted=len(texts) > 0 or has_key_range,
     )

@@ -47,7 +47,7 @@ class StoredKeyColumn(Spec, frozen=True, kw_only=True, omit_defaults=True):
     table_hash: Annotated[str, msgspec.Meta(pattern=r"\A[0-9a-f]{64}\Z")] | None = None
     is_converted: bool = False  # from format 3 or lower, so its table also has unfolded keys
     value_sample: bytes = b""  # of the excluded values
-    selected_counts: dict[str, Index] = {}  # noqa: RUF012 - records of this dataset, by exclusion
+    selected_counts: dict[str, Index] = {}  # noqa: RUF012 - the most records, by exclusion
     profile: KeyProfile | None = None
 
     def __post_init__(self) -> None:

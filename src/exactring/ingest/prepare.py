@@ -58,6 +58,7 @@ class PrepareResult(NamedTuple):
     resumed_at: str | None = None  # the checkpoint from which an interrupted command continued
     package_hash: str = ""
     exclusion_counts: tuple[ExclusionCount, ...] = ()
+    source_names: tuple[str, ...] = ()  # in the order of each of exclusion_counts
 
 
 def prepare_dataset(

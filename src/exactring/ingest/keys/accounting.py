@@ -1,5 +1,6 @@
 """What each exclusion selected in each file, and what the next dataset inherits."""
 
+from collections import Counter
 from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import NamedTuple
@@ -25,7 +26,6 @@ from exactring.ingest.keys.changes import Change, KeyComparison, extend_profile
 from exactring.ingest.keys.digest_tables import (
     count_values,
     decode_rows,
-    digest_texts,
     find_rows,
     merge_rows,
     open_table,
@@ -34,7 +34,7 @@ from exactring.ingest.keys.digest_tables import (
 )
 from exactring.ingest.keys.evidence import ColumnEvidence, KeyEvidence, merge_columns
 from exactring.ingest.keys.given import MAX_EXAMPLE_COUNT, describe_variants, format_examples
-from exactring.ingest.keys.matching import MISSING, VALUES, ColumnPlan
+from exactring.ingest.keys.matching import MISSING, VALUES, ColumnPlan, digest_variants
 from exactring.ingest.keys.plan import (
     CarriedExclusions,
     ColumnSummary,
@@ -42,10 +42,12 @@ from exactring.ingest.keys.plan import (
     list_lifted_columns,
     read_given_exclusions,
 )
-from exactring.ingest.keys.ranges import describe_range
+from exactring.ingest.keys.ranges import describe_range, list_order_marks
 from exactring.ingest.keys.shapes import thin_sample
+from exactring.ingest.keys.times import remove_offsets
 from exactring.ingest.options import PrepareOptions, normalize_name
 from exactring.ingest.plan.read_plan import ReadPlan
+from exactring.ingest.values.text import build_text_array
 from exactring.system.files import write_durably
 
 _MAX_SNAPSHOT_LOSS = 0.1  # the share of the earlier keys that a full snapshot may lack
@@ -83,7 +85,7 @@ def account_exclusions(
     columns = {item.column.name: item.check_keys() for item in accounts}
     lift_count = (carried and carried.exclusions.lift_count) or 0
     exclusions = StoredExclusions(
-        items=merge_exclusions(item for column in key_plan.columns for item in _list_items(column)),
+        items=merge_exclusions(item for account in accounts for item in account.list_items()),
         lifted_columns=tuple(sorted(list_lifted_columns(options))),
         lifted_items=tuple(x for item in key_plan.summaries for x in item.lifted_items) or UNSET,
         lift_count=lift_count + bool(options.lifted_exclusions) or UNSET,
@@ -127,13 +129,6 @@ def copy_dataset_exclusions(carried: CarriedExclusions, directory: Path) -> None
         write_durably(directory / EXCLUSIONS_NAME, encode_exclusions(exclusions))
 
 
-def _list_items(column: ColumnPlan) -> list[StoredExclusion]:
-    items = [StoredExclusion(column=column.name, kind="missing")] * column.excludes_missing
-    if digests := column.distinct.content + column.new_distinct.content:
-        items.append(StoredExclusion(column=column.name, kind="distinct", digests=digests))
-    return [*items, *column.ranges]
-
-
 class _ColumnAccount:
     def __init__(
         self,
@@ -153,6 +148,14 @@ class _ColumnAccount:
         self._is_allowed = column.name in map(normalize_name, options.allow_unmatched)
         self.has_deleted_records = False
 
+    def list_items(self) -> list[StoredExclusion]:
+        column = self.column
+        items = [StoredExclusion(column=column.name, kind="missing")] * column.excludes_missing
+        if digests := column.distinct.content + column.new_distinct.content:
+            items.append(StoredExclusion(column=column.name, kind="distinct", digests=digests))
+        marks = list_order_marks(column.undecided_ranges, self._total.misordered_ranges)
+        return [*items, *column.ranges, *marks]
+
     def list_counts(self) -> list[ExclusionCount]:
         column = self.column
         names = {VALUES: bool(column.carried)} if column.carried or column.given else {}
@@ -171,6 +174,8 @@ class _ColumnAccount:
     def check_keys(self) -> StoredKeyColumn:
         """Refuse changed keys, and return what the dataset stores about the column."""
         column, total, stored = self.column, self._total, self.column.stored
+        if stored.type is None and self._infer_type() == "day":
+            self._refuse_offsets()
         has_carried = bool(column.carried or column.carried_ranges)
         has_new_misses, has_losses = self._report_given(), self._has_losses()
         is_unaccounted = has_losses or has_new_misses
@@ -178,7 +183,7 @@ class _ColumnAccount:
         matched = merge_columns([item for item in self._files if item.carried_rows] or self._files)
         profile = stored.profile or extend_profile(KeyProfile(), matched, True)
         comparison = KeyComparison(column, profile, self._files, total, is_unaccounted)
-        change = self._find_inexact_keys(is_unaccounted)
+        change = comparison.find_inexact_keys(column.name in self._plan.feature_kinds)
         if has_carried or (has_new_misses and stored.profile):
             change = change or comparison.find_change()
         if has_losses and stored.is_converted and not stored.profile:
@@ -191,10 +196,10 @@ class _ColumnAccount:
             self._report_new_files(comparison)
         if stored.profile and comparison.lost_share <= _MAX_SNAPSHOT_LOSS:
             self.has_deleted_records = has_new_misses or self._has_job_misses()
-        counts, new_profile = total.selected_counts, stored.profile
-        if change and not change.may_be_new_series:  # the next dataset is checked as this one was
-            counts = counts | stored.selected_counts
-        elif total.counts.get("present"):
+        counts = dict(Counter(total.selected_counts) | Counter(stored.selected_counts))
+        counts, new_profile = {x: counts.get(x, 0) for x in total.selected_counts}, stored.profile
+        # After changed keys, the next dataset is checked as this one was.
+        if total.counts.get("present") and (not change or change.may_be_new_series):
             is_replaced = not has_carried and comparison.has_new_shapes()
             earlier = KeyProfile() if is_replaced else stored.profile or KeyProfile()
             new_profile = extend_profile(earlier, total, comparison.lost_share <= 0.5)
@@ -220,6 +225,16 @@ class _ColumnAccount:
             return "instant" if counts["time"] else "day"
         return "text" if counts["text"] or column.distinct or column.new_distinct else "integer"
 
+    def _refuse_offsets(self) -> None:
+        for item in self._options.excluded_filters:
+            if normalize_name(item.column) == self.column.name:
+                texts = build_text_array([*(item.values or ()), item.minimum, item.maximum])
+                for text in texts.filter(pc.not_equal(texts, remove_offsets(texts))).to_pylist():
+                    raise InputError(
+                        f"the exclusion on column {item.column!r} has {text!r}, but that column "
+                        "has days, which have no time zone; write a day, like 2020-01-31"
+                    )
+
     def _has_losses(self) -> bool:
         """Return whether a carried exclusion selects fewer records than before, or a value none."""
         column, table = self.column, self.column.carried.load_rows()
@@ -243,8 +258,9 @@ class _ColumnAccount:
         matched_rows = [total.list_rows("given")]
         if total.variant_keys:
             keys = pa.concat_arrays(total.variant_keys)
-            is_distinct = find_rows(column.new_distinct.load_rows(), digest_texts(name, keys))[1]
-            matched_rows.append(np.concatenate(total.variant_rows)[~is_distinct])
+            digests = digest_variants(column, keys, rows := np.concatenate(total.variant_rows))
+            is_distinct = find_rows(column.new_distinct.load_rows(), digests)[1]
+            matched_rows.append(rows[~is_distinct])
             if examples := pc.unique(keys.filter(is_distinct))[: MAX_EXAMPLE_COUNT + 1].to_pylist():
                 self._warn(describe_variants(name, examples, are_distinct=True))
         if variants := total.examples.get("variant"):
@@ -271,23 +287,6 @@ class _ColumnAccount:
         self._warn(given.describe_misses(is_missed))
         missed_rows = column.given.load_rows()[rows[is_missed[value_indices]]]
         return not find_rows(column.carried.load_rows(), missed_rows)[1].all()
-
-    def _find_inexact_keys(self, is_unaccounted: bool) -> Change | None:
-        """One in ten exact integers ends in 0, and so has fewer digits as a float too."""
-        counts = self._total.counts
-        is_amount = any(
-            item.example.partition(".")[2].isdecimal() for item in self._total.shapes.values()
-        )
-        is_respelled = self.column.ranges or counts.get("float", 0) < counts.get("present", 0)
-        for index, item in enumerate(self._files if not is_amount else ()):
-            count = item.counts.get("inexact", 0)
-            is_whole_file = is_respelled and 2 * count > item.counts.get("present", 0)
-            if 2 * count > item.counts.get("float", 0) and (
-                is_unaccounted or is_whole_file or self.column.ranges
-            ):
-                description = "that a float has rounded; export them as integers or text"
-                return Change(description, item.examples["inexact"], index)
-        return None
 
     def _report_change(self, change: Change) -> None:
         name, index = self.column.name, change.file_index

@@ -1,7 +1,7 @@
 """The one function that turns a cell, an option's value and a job's value into a key."""
 
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import cached_property, partial
 
 import numpy as np
@@ -21,6 +21,7 @@ from exactring.ingest.sources.chunk import (
 )
 from exactring.ingest.values.dates import build_date_like_pattern, match_date_formats, parse_dates
 from exactring.ingest.values.keys import clear_missing_values, encode_keys
+from exactring.ingest.values.notation import FixedNotation
 from exactring.ingest.values.numbers import match_pattern, parse_numbers
 from exactring.ingest.values.text import build_type_error, has_date_type, parse_texts
 from exactring.job.arrays import Int32Array, Int64Array
@@ -28,7 +29,6 @@ from exactring.job.arrays import Int32Array, Int64Array
 NUMBER_PATTERN = r"^[-+]?(?:\d+(?:\.\d+)?(?:[eE][-+]?\d{1,3})?|(?i:inf|infinity))$"
 MISSING_PREFIX = "\t"  # of a --missing-value in a key file; no key has a tab
 _DATE_LIKE = f"^(?:{build_date_like_pattern()})$"
-_CANONICAL_DATE = r"^(?:\d{4}-\d\d-\d\d(?: \d\d:\d\d:\d\d(?:\.\d+)?)?|-?infinity)$"
 _PLAIN = r"^(?:\d+|[A-Za-z]+\d+)$"  # its own key in every notation
 
 
@@ -36,13 +36,14 @@ _PLAIN = r"^(?:\d+|[A-Za-z]+\d+)$"  # its own key in every notation
 class ColumnKeys:
     """The keys of a column. Row i has entry codes[i] of the other arrays."""
 
-    keys: pa.Array  # null for an empty or invalid cell; a --missing-value keeps its key
+    keys: pa.Array  # null for an empty or unreadable cell; a --missing-value keeps its key
     is_missing: Mask
     is_invalid: Mask  # the cell does not fit the column
     times: pa.Array  # of a date: "2020-03-15 10:30:00.25" in UTC
     days: pa.Array  # of times
     local_days: pa.Array  # null unless the day in the cell's time zone is another one
     codes: Int32Array
+    numbers: pa.Array | None = None  # from read_numbers, if a key may spell its number otherwise
 
     @cached_property
     def folded_forms(self) -> tuple[pa.Array, Int64Array]:
@@ -82,7 +83,7 @@ def read_keys(
     format_dates = partial(format_times, has_days=key_type == "day")
     times, is_invalid = convert_valid_cells(named, format_dates, is_date)
     is_invalid &= (kind == "date") & ~is_missing
-    is_text = convert_to_mask(times.is_null()) & is_missing if kind == "date" else None
+    is_text = convert_to_mask(times.is_null()) if kind == "date" else None
     keys, is_unreadable = convert_valid_cells(named, partial(_format_texts, kind=kind), is_text)
     if is_strict and is_invalid.any():
         format_dates(named.take_rows(np.flatnonzero(is_invalid)))
@@ -103,13 +104,39 @@ def read_keys(
     return ColumnKeys(keys, is_missing, is_invalid, times, days, local_days, codes)
 
 
-def parse_key_lines(lines: pa.Array) -> ColumnKeys:
-    """Invert ColumnKeys.format_lines."""
+def read_numbers(column: Column) -> pa.Array:
+    """Return for each key of read_keys its exact number, also of the category $5 or a float32."""
+    cells = clear_missing_values(_list_distinct_cells(column, is_strict=False)[0])
+    return convert_valid_cells(cells, _format_numbers)[0]
+
+
+def read_unambiguous_times(column: Column, is_selected: Mask | None = None) -> pa.Array:
+    """Return the time of each selected cell that has only one, in any date order."""
+    first, second = (
+        convert_valid_cells(
+            replace(column, notation=FixedNotation("date", date_order=order)),
+            format_times,
+            is_selected,
+        )[0]
+        for order in ("day-first", "month-first")
+    )
+    return pc.if_else(
+        pc.not_equal(first, second).fill_null(False), None, pc.coalesce(first, second)
+    )
+
+
+def parse_key_lines(lines: pa.Array, has_dates: bool) -> ColumnKeys:
+    """Invert ColumnKeys.format_lines. Without has_dates, only ISO dates have times."""
     encoded = pc.dictionary_encode(lines, null_encoding="encode")
     keys = pc.utf8_ltrim(encoded.dictionary, MISSING_PREFIX)
     is_missing = ~convert_to_mask(pc.equal(keys, encoded.dictionary))
-    times = pc.if_else(match_pattern(keys, _CANONICAL_DATE), keys, None)
-    times = pc.replace_substring_regex(times, r"^(.{10})$", r"\1 00:00:00")
+    is_iso = match_pattern(
+        keys, r"^[1-9]\d{3}-\d\d-\d\d(?: \d\d:\d\d:\d\d(?:\.\d+)?)?$|^-?infinity$"
+    )
+    times = pc.replace_substring_regex(pc.if_else(is_iso, keys, None), "^(.{10})$", r"\1 00:00:00")
+    if has_dates:
+        others = read_unambiguous_times(Column("", "", keys), match_date_like(keys) & ~is_iso)
+        times = pc.coalesce(times, others)
     return ColumnKeys(
         keys,
         is_missing,
@@ -165,6 +192,12 @@ def _format_texts(column: Column, kind: ColumnKind) -> pa.Array:
     ):
         return cells.cast(pa.large_string())
     encoded = encode_keys(column, kind)
+    is_float = pa.types.is_floating(cells.type)  # its CSV text has the shortest digits too
+    return (encoded.texts if is_float else encoded.get_keys()).take(encoded.codes)
+
+
+def _format_numbers(column: Column) -> pa.Array:
+    encoded = encode_keys(column, "number")
     return encoded.get_keys().take(encoded.codes)
 
 

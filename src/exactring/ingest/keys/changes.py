@@ -95,6 +95,26 @@ class KeyComparison:
             or min(self._list_shape_changes(), key=lambda x: x.may_be_new_series, default=None)
         )
 
+    def find_inexact_keys(self, is_feature: bool) -> Change | None:
+        """One in ten exact integers ends in 0, and so has fewer digits as a float too."""
+        column, counts = self._column, self._total.counts
+        if any(decode_shape(shape)[0].endswith("9.9") for shape in self._total.shapes):
+            return None  # they are amounts
+        is_mixed = counts.get("float", 0) < counts.get("present", 0)
+        for index, item in enumerate(self._files):
+            count = item.counts.get("inexact", 0)
+            is_doubtful = bool(column.ranges) or (
+                is_mixed and 2 * count > item.counts.get("present", 0)
+            )
+            is_doubtful &= not is_feature
+            is_doubtful |= self._is_unaccounted and bool(column.carried or column.given)
+            if is_doubtful and 2 * count > item.counts.get("float", 0):
+                description = (
+                    "of which each stands for several integers, because a float rounded it"
+                )
+                return Change(description, item.examples["inexact"], index)
+        return None
+
     def _find_entries(self, sample: bytes) -> frozenset[int]:
         indices, is_found = find_rows(list_known_entries(self._column), decode_rows(sample))
         return frozenset(indices[is_found].tolist())
@@ -110,10 +130,10 @@ class KeyComparison:
                     is_changed = True
                 elif size > max(self._sizes[pattern]):
                     is_changed = not self._continues_counter(pattern)
+                elif has_new_affix:
+                    is_changed = entry_index not in self._total.found_indices
                 else:
-                    is_changed = entry_index not in self._total.found_indices and (
-                        has_new_affix or not self._fills_size(pattern)
-                    )
+                    is_changed = not self._fills_size(pattern)
                 keys += [key] * is_changed
             if keys:
                 return Change("that contain an excluded key", keys, index)
@@ -167,7 +187,9 @@ class KeyComparison:
             is_unusual = share > _MAX_CHANCE_SHARE
             if self._is_regular and self._has_identifiers:
                 is_unusual |= any(x and len(self._sizes.get(x, ())) < 2 for x in patterns)
-            if self._is_regular and are_compared:
+            if self._column.kind == "date":  # instants have become days
+                is_changed = share == 1 and not evidence.counts["time"]
+            elif self._is_regular and are_compared:
                 is_changed = self._is_unaccounted and 2 * self.lost_share > new_count / row_count
             elif self._is_regular and self._has_identifiers:
                 is_foreign = OPAQUE_PATTERN in patterns or not self.has_earlier_keys(evidence)

@@ -56,6 +56,7 @@ class ColumnEvidence(msgspec.Struct, kw_only=True):
     given_rows: tuple[np.ndarray, ...] = ()
     variant_rows: tuple[np.ndarray, ...] = ()
     variant_keys: tuple[pa.Array, ...] = ()
+    misordered_ranges: frozenset[str] = frozenset()
     retained_index: int | None = None  # in a rebuild, of the first included record that they select
     # The included keys.
     shapes: dict[int, ShapeEvidence] = {}
@@ -107,6 +108,7 @@ def merge_columns(parts: Sequence[ColumnEvidence]) -> ColumnEvidence:
         given_rows=join_tuples(lambda part: part.given_rows),
         variant_rows=join_tuples(lambda part: part.variant_rows),
         variant_keys=join_tuples(lambda part: part.variant_keys),
+        misordered_ranges=frozenset(join_tuples(lambda part: part.misordered_ranges)),
         retained_index=min(retained, default=None),
         shapes=_merge_mappings((part.shapes for part in parts), ShapeEvidence.merge_with),
         affixes=thin_affixes(join_tuples(lambda part: part.affixes)),

@@ -12,13 +12,24 @@ import pyarrow.compute as pc
 
 from exactring.datasets.manifest import ColumnKind, ValueRules
 from exactring.errors import InputError
-from exactring.ingest.keys.canonical import ColumnKeys, match_date_like, read_keys
+from exactring.ingest.keys.canonical import (
+    ColumnKeys,
+    match_date_like,
+    read_keys,
+    read_unambiguous_times,
+)
 from exactring.ingest.keys.digest_tables import NO_ROWS, Rows, build_rows, digest_texts
 from exactring.ingest.keys.key_folding import list_flag_forms, list_fraction_forms
 from exactring.ingest.keys.shapes import describe_keys, thin_sample
-from exactring.ingest.keys.times import DAY_LENGTH, SECOND_LENGTH, format_time_forms, mark_instants
+from exactring.ingest.keys.times import (
+    DAY_LENGTH,
+    SECOND_LENGTH,
+    format_time_forms,
+    mark_instants,
+    remove_offsets,
+)
 from exactring.ingest.sources.chunk import Column, Mask, convert_to_mask, convert_to_numpy
-from exactring.ingest.values.dates import count_period_days, list_date_formats
+from exactring.ingest.values.dates import count_period_days, is_period_format, list_date_formats
 from exactring.ingest.values.keys import FRACTION_PATTERN, parse_format_fractions
 from exactring.ingest.values.notation import Notation
 from exactring.ingest.values.numbers import match_pattern
@@ -27,6 +38,7 @@ from exactring.ingest.values.text_guards import remove_text_guards
 from exactring.job.arrays import Int64Array
 
 ISO_DATE = r"^(?:[1-9]\d{3}|000[1-9])-\d\d-\d\d(?:[ T].+)?$"
+_NUMERIC_DATE = r"^(?:\d{4}[-./]\d\d[-./]\d\d|\d\d?[-./]\d\d?[-./]\d{4})(?:$|[ T])"
 _BLOCK_VALUE_COUNT = 1 << 18
 
 
@@ -43,6 +55,7 @@ class ValueReading(NamedTuple):
     kind: ColumnKind
     rules: ValueRules
     notation: Notation
+    has_days: bool = False  # the keys are local days, so the offset of a time does not apply
 
     def build_column(self, texts: Sequence[str], is_iso: bool = False) -> Column:
         """Only an empty text is missing. With is_iso, no --date-format applies."""
@@ -52,6 +65,7 @@ class ValueReading(NamedTuple):
         if is_iso:
             rules = msgspec.structs.replace(rules, date_format=None, other_date_formats=())
         cells = remove_text_guards(pc.utf8_trim_whitespace(build_text_array(texts)))
+        cells = remove_offsets(cells) if self.has_days else cells
         return Column(self.name, self.name, cells, rules, self.notation, lambda _: "exclusion")
 
 
@@ -62,7 +76,11 @@ class ValueRows(NamedTuple):
 
 
 def list_key_forms(
-    name: str, keys: ColumnKeys, has_flag_letters: bool = False, has_unfolded_form: bool = False
+    name: str,
+    keys: ColumnKeys,
+    has_flag_letters: bool = False,
+    has_unfolded_form: bool = False,
+    has_packed_months: bool = True,
 ) -> KeyForms:
     """With has_flag_letters, T and F are flags. With has_unfolded_form, a key is its first form."""
     indices = np.arange(len(keys.keys))
@@ -71,8 +89,12 @@ def list_key_forms(
         seconds = pc.utf8_slice_codeunits(keys.times, 0, SECOND_LENGTH)
         periods = keys.days, seconds, mark_instants(keys.times)
         parts += [(format_time_forms(item), indices, True) for item in periods]
-        packed = pc.replace_substring(keys.days, "-", "")
-        parts += [(x, indices, False) for x in (packed, pc.utf8_slice_codeunits(packed, 0, 6))]
+        days = pc.if_else(match_pattern(keys.keys, _NUMERIC_DATE), keys.days, None)
+        packed = pc.replace_substring(days, "-", "")
+        parts += [(packed, indices, False)]
+        parts += [(pc.utf8_slice_codeunits(packed, 0, 6), indices, False)] * has_packed_months
+    if keys.numbers is not None:
+        parts.append((keys.numbers, indices, False))
     parts += [(*keys.folded_forms, False), (*list_fraction_forms(keys.keys.fill_null("")), False)]
     if has_flag_letters:
         flags, rows = list_flag_forms(keys.folded_forms[0])
@@ -139,16 +161,22 @@ def read_periods(reading: ValueReading, texts: Sequence[str]) -> dict[int, list[
         if not (indices := np.flatnonzero(mask).tolist()):
             continue
         column = reading.build_column([texts[index] for index in indices], has_iso_form)
-        keys = read_keys(column, "date").expand_rows()
-        is_refused = keys.is_invalid & match_date_like(column.cells) & (reading.kind != "text")
+        times = read_keys(column, "date").expand_rows().times
+        times = pc.coalesce(times, read_unambiguous_times(column, convert_to_mask(times.is_null())))
+        is_refused = convert_to_mask(times.is_null()) & match_date_like(column.cells)
+        formats = list_date_formats(column.rules, reading.name)
+        if formats == list_date_formats(column.rules, None) and any(map(is_period_format, formats)):
+            # With the format %Y-%W for any column that has it, 2023-05 may still be a month.
+            months = read_unambiguous_times(reading.build_column(column.cells.to_pylist(), True))
+            is_refused |= convert_to_mask(pc.not_equal(times, months))
+        is_refused &= reading.kind != "text"
         is_refused &= ~match_pattern(column.cells, "^0000-00-00")  # a database's placeholder
         for text in column.cells.filter(is_refused)[:1].to_pylist():
             raise InputError(
                 f"the exclusion on column {reading.name!r} has {text!r}, which is not a valid "
-                "date, or is ambiguous about day and month; write an ISO date, like 2020-01-31"
+                "date, or is ambiguous about day, week and month; write ISO dates, like 2020-01-31"
             )
-        formats = list_date_formats(column.rules, reading.name)
-        arrays = column.cells, keys.times, parse_format_fractions(column)
+        arrays = column.cells, times, parse_format_fractions(column)
         for index, text, time, digits in zip(
             indices, *(x.to_pylist() for x in arrays), strict=True
         ):

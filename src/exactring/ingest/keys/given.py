@@ -6,11 +6,13 @@ from typing import NamedTuple
 import numpy as np
 
 from exactring.datasets.stored_exclusions import StoredExclusion
-from exactring.ingest.keys.forms import ValueReading, ValueRows, digest_values
+from exactring.ingest.keys.forms import ISO_DATE, ValueReading, ValueRows, digest_values
 from exactring.ingest.keys.ranges import describe_range, get_range_kind, read_filter
 from exactring.ingest.keys.shapes import thin_sample
 from exactring.ingest.options import ColumnFilter
 from exactring.ingest.sources.chunk import Mask
+from exactring.ingest.values.numbers import match_pattern
+from exactring.ingest.values.text import build_text_array
 
 MAX_EXAMPLE_COUNT = 5
 _MAX_MISS_COUNT = 20
@@ -29,6 +31,12 @@ class GivenExclusions(NamedTuple):
         ends = [end for item in ranges for end in (item.minimum, item.maximum) if end]
         ends_sample = digest_values(self.reading, [end for end in ends if "." not in end]).sample
         return result._replace(sample=thin_sample(result.sample, ends_sample))
+
+    def has_dates(self) -> bool:
+        """Return whether a value is a date in a column of other texts too."""
+        return self.reading.kind != "date" and bool(
+            match_pattern(build_text_array(self.values), ISO_DATE).any()
+        )
 
     def find_other_meaning(self, other: "GivenExclusions") -> str | None:
         """Return a value or range that means other keys in the reading of other."""

@@ -14,12 +14,14 @@ from typing import NamedTuple
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
+from msgspec.structs import replace
 
 from exactring.datasets.bitmaps import get_bitmap_name, open_bitmap
 from exactring.datasets.key_files import KeyFile
 from exactring.datasets.manifest import ColumnKind, KeyType, Manifest, ValueRules, read_manifest
 from exactring.datasets.stored_exclusions import StoredExclusion, read_dataset_exclusions
 from exactring.datasets.stored_keys import StoredKeyColumn
+from exactring.datasets.stored_lineage import read_dataset_lineage
 from exactring.datasets.stored_notation import copy_date_rules
 from exactring.datasets.stored_schema import read_schema
 from exactring.engines.engine import LocalEngine
@@ -27,7 +29,6 @@ from exactring.errors import InputError, MismatchError
 from exactring.ingest.keys.canonical import parse_key_lines
 from exactring.ingest.keys.digest_tables import (
     DigestTable,
-    digest_texts,
     find_rows,
     open_temporary_table,
     sort_rows,
@@ -35,10 +36,18 @@ from exactring.ingest.keys.digest_tables import (
 from exactring.ingest.keys.forms import ValueReading, ValueRows
 from exactring.ingest.keys.given import GivenExclusions, describe_variants, read_filters
 from exactring.ingest.keys.lifting import collect_rows
-from exactring.ingest.keys.matching import MISSING, ColumnPlan, match_keys, unite_masks
+from exactring.ingest.keys.matching import (
+    MISSING,
+    ColumnPlan,
+    digest_variants,
+    match_keys,
+    unite_masks,
+)
+from exactring.ingest.keys.ranges import list_order_marks
 from exactring.ingest.keys.selected_records import SelectedRecords
 from exactring.ingest.options import ColumnFilter, normalize_name
 from exactring.ingest.sources.chunk import Column, Mask
+from exactring.ingest.values.dates import list_date_formats
 from exactring.ingest.values.keys import list_global_codes
 from exactring.ingest.values.notation import FixedNotation
 from exactring.job.arrays import Int64Array
@@ -61,6 +70,7 @@ class _PartMatches(NamedTuple):
     variant_rows: Int64Array
     variant_keys: pa.Array
     has_missing_keys: bool
+    misordered_ranges: frozenset[str]
 
 
 class JobSelection(NamedTuple):
@@ -80,12 +90,22 @@ def select_job_records(directory: Path, column_filter: ColumnFilter) -> JobSelec
     given, (rows, value_indices, sample), items = _read_job_filter(manifest, column_filter)
     _refuse_ambiguous_texts(directory, given, column_filter, stored.get_column(name))
     records, parts = SelectedRecords(manifest.record_count), []
-    for first_index, part in _match_parts(directory, manifest, name, items):
+    date_rules = read_schema(directory).date_rules or ValueRules()
+    column = replace(
+        _plan_column(manifest, name, items),
+        distinct=DigestTable(content=collect_rows(stored.items, name, "distinct").tobytes()),
+        has_given_dates=given.has_dates(),
+    )
+    has_dates = not list_date_formats(date_rules, name)
+    for first_index, part in _match_parts(directory, manifest, column, has_dates):
         records.add_mask(first_index, part.is_selected)
         parts.append(part[1:])
-    matched_rows, variant_rows, variant_keys, has_missing_keys = zip(*parts, strict=True)
+    matched_rows, variant_rows, variant_keys, has_missing_keys, misordered = zip(
+        *parts, strict=True
+    )
     matched, variants = np.concatenate(matched_rows), pa.concat_arrays(variant_keys)
-    distinct = pc.unique(variants.filter(np.isin(np.concatenate(variant_rows), matched)))
+    is_distinct = np.isin(np.concatenate(variant_rows), matched)
+    distinct = variants.filter(is_distinct)
     if others := variants.filter(pc.invert(pc.is_in(variants, distinct))).to_pylist():
         raise InputError(
             f"{describe_variants(name, others)}. The job's spelling matches no record, so write "
@@ -109,8 +129,14 @@ def select_job_records(directory: Path, column_filter: ColumnFilter) -> JobSelec
         _logger.warning(message)
     if len(distinct) > 0:
         _logger.warning(describe_variants(name, distinct.to_pylist(), are_distinct=True))
-        digests = digest_texts(name, distinct).tobytes()
+        digests = digest_variants(
+            column, distinct, np.concatenate(variant_rows)[is_distinct]
+        ).tobytes()
         items.append(StoredExclusion(column=name, kind="distinct", digests=digests))
+    lineage = read_dataset_lineage(directory) if given.ranges else None
+    if lineage and not lineage.options.get("excluded_rows"):  # which have no key in the dataset
+        new_ranges = (item for item in given.ranges if item not in stored.items)
+        items += list_order_marks(new_ranges, frozenset().union(*misordered))
     if len(sample) > 0:
         count = records.count * (bool(given.values) and not given.excludes_missing)
         items.append(
@@ -130,7 +156,7 @@ def match_job_items(
         raise MismatchError(
             f"no job can have an exclusion on column {name!r}: the keys are {names}"
         )
-    for first_index, part in _match_parts(directory, manifest, name, items):
+    for first_index, part in _match_parts(directory, manifest, _plan_column(manifest, name, items)):
         yield first_index, part.is_selected
 
 
@@ -184,38 +210,47 @@ def _refuse_ambiguous_texts(
             )
 
 
-def _match_parts(
-    directory: Path, manifest: Manifest, name: str, items: Sequence[StoredExclusion]
-) -> Iterator[tuple[int, _PartMatches]]:
+def _plan_column(manifest: Manifest, name: str, items: Sequence[StoredExclusion]) -> ColumnPlan:
     key_type, preprocessing = _get_key_type(manifest, name), manifest.preprocessing
     codes = list_global_codes(preprocessing.rules, name)
-    column = ColumnPlan(
+    ranges = tuple(item for item in items if (item.column, item.kind) == (name, "range"))
+    return ColumnPlan(
         stored=StoredKeyColumn(name=name),
         kind=_KINDS[key_type],
         given=DigestTable(content=collect_rows(items, name, "rows").tobytes()),
-        given_ranges=tuple(item for item in items if (item.column, item.kind) == (name, "range")),
+        given_ranges=ranges,
+        undecided_ranges=ranges,
         excludes_missing=StoredExclusion(column=name, kind="missing") in items,
         has_distinct_variants=key_type != "integer",
         global_codes=() if name in preprocessing.list_feature_names() else tuple(codes),
     )
-    index = [item.name for item in manifest.key_columns].index(name)
-    key_file, starts = (
-        KeyFile(directory, manifest, index),
-        range(0, manifest.record_count, _PART_RECORD_COUNT),
-    )
+
+
+def _match_parts(
+    directory: Path, manifest: Manifest, column: ColumnPlan, has_dates: bool = True
+) -> Iterator[tuple[int, _PartMatches]]:
+    """has_dates is false if a --date-format may give a text key another date."""
+    index = [item.name for item in manifest.key_columns].index(column.name)
+    key_file = KeyFile(directory, manifest, index)
+    starts = range(0, manifest.record_count, _PART_RECORD_COUNT)
     excluded = open_excluded_records(directory, manifest) if column.excludes_missing else None
     with LocalEngine() as engine:
-        arguments = ((key_file, column, excluded, start) for start in starts)
+        arguments = ((key_file, column, has_dates, excluded, start) for start in starts)
         yield from zip(starts, engine.map_tasks(_match_part, arguments), strict=True)
 
 
 def _match_part(
-    key_file: KeyFile, column: ColumnPlan, excluded: ExcludedRecords | None, start: int
+    key_file: KeyFile,
+    column: ColumnPlan,
+    has_dates: bool,
+    excluded: ExcludedRecords | None,
+    start: int,
 ) -> _PartMatches:
     """A job selects no variant, and no record that `prepare` excluded, whose key is missing."""
     masks, rows, variant_rows, variant_keys, has_missing_keys = [], [], [], [], False
+    misordered = frozenset[str]()
     for first_index, lines in key_file.iterate_keys(start, start + _PART_RECORD_COUNT):
-        keys = parse_key_lines(lines)
+        keys = parse_key_lines(lines, has_dates)
         matches = match_keys(column, keys)
         describe_row = partial(_describe_record, first_index)
         cells = Column(column.name, column.name, lines, describe_row=describe_row)
@@ -226,6 +261,7 @@ def _match_part(
             is_selected &= ~excluded.build_mask(first_index, first_index + len(lines))
             has_missing_keys |= bool((matches.selected[MISSING][keys.codes] & is_selected).any())
         masks.append(is_selected)
+        misordered |= matches.misordered_ranges
         rows.append(matches.given_rows)
         variant_rows.append(matches.variants.rows)
         variant_keys.append(keys.keys.take(matches.variants.key_indices))
@@ -235,6 +271,7 @@ def _match_part(
         np.concatenate(variant_rows),
         pa.concat_arrays(variant_keys),
         has_missing_keys,
+        misordered,
     )
 
 

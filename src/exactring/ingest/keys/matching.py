@@ -1,26 +1,35 @@
 """Which keys of one column its exclusions select."""
 
+from collections.abc import Iterator
 from dataclasses import replace
 from typing import NamedTuple
 
 import msgspec
 import numpy as np
+import pyarrow as pa
 import pyarrow.compute as pc
 
 from exactring.datasets.manifest import ColumnKind
 from exactring.datasets.stored_exclusions import StoredExclusion
 from exactring.datasets.stored_keys import StoredKeyColumn
-from exactring.ingest.keys.canonical import ColumnKeys
+from exactring.ingest.keys.canonical import ColumnKeys, match_date_like
 from exactring.ingest.keys.digest_tables import (
     DigestTable,
+    Rows,
     build_rows,
     contains_rows,
     digest_texts,
     find_rows,
 )
 from exactring.ingest.keys.forms import list_key_forms
-from exactring.ingest.keys.ranges import describe_range, match_range
-from exactring.ingest.sources.chunk import Mask
+from exactring.ingest.keys.ranges import (
+    UNREADABLE_DATE,
+    describe_range,
+    digest_layouts,
+    digest_order_mark,
+    match_range,
+)
+from exactring.ingest.sources.chunk import Mask, convert_to_mask
 from exactring.job.arrays import Int64Array
 
 VALUES, MISSING = "values", "missing"  # the names of the exclusions that are no range
@@ -36,11 +45,14 @@ class ColumnPlan(msgspec.Struct, frozen=True, kw_only=True):
     given: DigestTable = DigestTable()
     carried_ranges: tuple[StoredExclusion, ...] = ()
     given_ranges: tuple[StoredExclusion, ...] = ()
+    undecided_ranges: tuple[StoredExclusion, ...] = ()  # whose variants this input decides on
     excludes_missing: bool = False
     distinct: DigestTable = DigestTable()  # the digests of the variants that are other keys
     new_distinct: DigestTable = DigestTable()  # those that this input has beside a given key
     has_distinct_variants: bool = True  # false if 007 can only be the number 7
     has_flag_letters: bool = False
+    has_packed_months: bool = True  # false if 201012 may be a day
+    has_given_dates: bool = False
     global_codes: tuple[str, ...] = ()
     given_sample: bytes = b""
 
@@ -69,10 +81,11 @@ class KeyMatches(NamedTuple):
 
     selected: dict[str, Mask]  # by the name of the exclusion
     is_variant: Mask  # no exclusion has the selected key as it is written
+    is_distinct: Mask  # a variant that is another key
     carried_rows: Int64Array  # of that table, one for each key that it selects
     given_rows: Int64Array  # as in Variants, of the keys that are no variants
     variants: Variants  # including those of ColumnPlan.new_distinct
-    misordered: dict[str, Mask]  # see RangeMatch
+    misordered_ranges: frozenset[str]  # see RangeMatch
     problems: list[tuple[Mask, str]]
 
 
@@ -91,67 +104,105 @@ def match_keys(column: ColumnPlan, keys: ColumnKeys) -> KeyMatches:
     return matches
 
 
+def digest_variants(column: ColumnPlan, keys: pa.Array, rows: Int64Array) -> Rows:
+    """Return the digests that make these keys distinct. rows are those of Variants."""
+    digests = digest_texts(column.name, keys).copy()
+    for index, item in enumerate(column.ranges):
+        digests[rows == -1 - index] = digest_layouts(item, keys.filter(rows == -1 - index))
+    return digests
+
+
 def unite_masks(keys: ColumnKeys, masks: dict[str, Mask]) -> Mask:
     united: Mask = np.logical_or.reduce([np.zeros(len(keys.keys), np.bool_), *masks.values()])
     return united
 
 
+class _Candidates(NamedTuple):
+    """The keys that the exclusion name has as they are written, or as variants."""
+
+    name: str
+    is_decided: bool  # an earlier input decided which of its variants are other keys
+    key_indices: Int64Array
+    rows: Int64Array  # as in Variants
+    is_exact: Mask
+
+
+def _list_value_candidates(column: ColumnPlan, keys: ColumnKeys) -> Iterator[_Candidates]:
+    flags = column.has_flag_letters, column.stored.is_converted, column.has_packed_months
+    forms = list_key_forms(column.name, keys, *flags)
+    for table, is_carried in (column.carried, True), (column.given, False):
+        rows, is_found = find_rows(content := table.load_rows(), forms.digests)
+        indices = forms.key_indices[is_found]
+        own = digest_texts(column.name, keys.keys.take(indices))
+        is_exact = contains_rows(content, build_rows(forms.digests[is_found], own, False))
+        is_exact |= forms.is_time[is_found] | (not column.has_distinct_variants)
+        yield _Candidates(VALUES, is_carried, indices, rows[is_found], is_exact)
+
+
 def _match_in_utc(column: ColumnPlan, keys: ColumnKeys) -> KeyMatches:
-    # A key is exact if an exclusion selects it as it is written.
-    is_exact, is_carried, has_value = np.zeros((3, len(keys.keys)), np.bool_)
-    carried_keys = carried_rows = _NO_INDICES
-    given_rows, variant_keys, variant_rows = [_NO_INDICES], [_NO_INDICES], [_NO_INDICES]
-    selected, misordered, problems = {}, {}, []
-    if column.carried or column.given:
-        selected[VALUES] = has_value
-        forms = list_key_forms(
-            column.name, keys, column.has_flag_letters, column.stored.is_converted
-        )
-        for table, is_given in (column.carried, False), (column.given, True):
-            rows, is_found = find_rows(content := table.load_rows(), forms.digests)
-            rows, indices = rows[is_found], forms.key_indices[is_found]
-            own = digest_texts(column.name, keys.keys.take(indices))
-            is_same = contains_rows(content, build_rows(forms.digests[is_found], own, False))
-            is_same |= forms.is_time[is_found] | (not column.has_distinct_variants)
-            has_value[indices] = True
-            is_exact[indices[is_same]] = True
-            if is_given:
-                given_rows.append(rows[is_same])
-                variant_keys.append(indices[~is_same])
-                variant_rows.append(rows[~is_same])
-            else:
-                carried_keys, firsts = np.unique(indices, return_index=True)
-                is_carried[indices], carried_rows = True, rows[firsts]
+    candidates = [*_list_value_candidates(column, keys)] if column.carried or column.given else []
+    misordered, problems = {}, []
     for index, item in enumerate(column.ranges):
-        match = match_range(item, keys, column.global_codes)
-        selected[describe_range(item)] = match.is_inside | match.is_variant
-        misordered[describe_range(item)] = match.is_misordered
-        is_exact |= match.is_inside
+        match, name = match_range(item, keys, column.global_codes), describe_range(item)
+        indices = np.flatnonzero(match.is_inside | match.is_variant)
+        rows, is_undecided = np.full(len(indices), -1 - index), item in column.undecided_ranges
+        candidates.append(
+            _Candidates(name, not is_undecided, indices, rows, match.is_inside[indices])
+        )
         problems += match.problems
-        if item in column.carried_ranges:
-            is_carried |= match.is_variant
-        else:
-            given_rows.append(np.full(int(match.is_inside.any()), -1 - index))
-            variant_keys.append(np.flatnonzero(match.is_variant))
-            variant_rows.append(np.full(len(variant_keys[-1]), -1 - index))
+        if match.is_misordered.any():
+            misordered[item] = match.is_misordered
+    if column.has_given_dates:
+        problems.append(
+            (
+                match_date_like(keys.keys)
+                & convert_to_mask(keys.times.is_null())
+                & keys.is_present,
+                UNREADABLE_DATE,
+            )
+        )
+    is_exact, is_decided, is_distinct = np.zeros((3, len(keys.keys)), np.bool_)
+    for part in candidates:
+        is_exact[part.key_indices[part.is_exact]] = True
+    selected = {part.name: np.zeros_like(is_exact) for part in candidates}
+    carried_rows, given_rows, variants = _NO_INDICES, [_NO_INDICES], [(_NO_INDICES, _NO_INDICES)]
+    for part in sorted(candidates, key=lambda part: not part.is_decided):
+        indices, rows, is_variant = part.key_indices, part.rows, ~is_exact[part.key_indices]
+        was_kept, is_kept = np.zeros((2, len(rows)), np.bool_)
+        if is_variant.any():
+            digests = digest_variants(column, keys.keys.take(indices[is_variant]), rows[is_variant])
+            own = digest_texts(column.name, keys.keys.take(indices[is_variant]))
+            table = column.distinct.load_rows()
+            was_kept[is_variant] = find_rows(table, digests)[1] | find_rows(table, own)[1]
+            is_kept[is_variant] = find_rows(column.new_distinct.load_rows(), digests)[1]
+        is_kept |= was_kept
+        selected[part.name][indices[~is_kept]] = is_distinct[indices[is_kept]] = True
+        if not part.is_decided:
+            is_open = is_variant & ~was_kept & ~is_decided[indices]
+            given_rows.append(rows[part.is_exact | (is_decided[indices] & is_variant)])
+            variants.append((indices[is_open], rows[is_open]))
+            continue
+        is_decided[indices[~is_kept]] = True
+        if part.name == VALUES:
+            carried_rows = rows[~is_kept][np.unique(indices[~is_kept], return_index=True)[1]]
     is_variant = unite_masks(keys, selected) & ~is_exact
-    is_distinct, is_new_distinct = np.zeros((2, len(is_variant)), np.bool_)
-    if is_variant.any():
-        digests = digest_texts(column.name, keys.keys.filter(is_variant))
-        is_distinct[is_variant] = find_rows(column.distinct.load_rows(), digests)[1]
-        is_new_distinct[is_variant] = find_rows(column.new_distinct.load_rows(), digests)[1]
-    is_kept = is_distinct | is_new_distinct
-    selected = {name: mask & ~is_kept for name, mask in selected.items()}
-    if column.excludes_missing:
-        selected[MISSING] = keys.is_missing
-    indices, rows = np.concatenate(variant_keys), np.concatenate(variant_rows)
-    is_undecided = ~(is_exact | is_distinct | is_carried)[indices]
+    selected |= {MISSING: keys.is_missing} if column.excludes_missing else {}
+    problems = [(mask & ~unite_masks(keys, selected), problem) for mask, problem in problems]
+    for item, mask in misordered.items():
+        if find_rows(column.distinct.load_rows(), digest_order_mark(item))[1].any():
+            others = {name: x for name, x in selected.items() if name != describe_range(item)}
+            problem = (
+                f"which is in the excluded range {describe_range(item)} only by its spelling, "
+                "unlike any earlier key. Exclude it as a value, or lift the range and give it again"
+            )
+            problems.append((mask & ~unite_masks(keys, others), problem))
     return KeyMatches(
         selected,
-        is_variant & ~is_kept,
-        carried_rows[~is_kept[carried_keys]],
-        np.concatenate([*given_rows, rows[(is_carried & ~is_kept)[indices]]]),
-        Variants(indices[is_undecided], rows[is_undecided]),
-        misordered,
-        [(mask & ~unite_masks(keys, selected), problem) for mask, problem in problems],
+        is_variant,
+        is_distinct,
+        carried_rows,
+        np.unique(np.concatenate(given_rows)),
+        Variants(*np.hstack(variants)),
+        frozenset(map(describe_range, misordered)),
+        problems,
     )

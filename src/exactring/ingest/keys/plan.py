@@ -8,7 +8,6 @@ from typing import NamedTuple
 import msgspec
 import numpy as np
 import pyarrow as pa
-import pyarrow.compute as pc
 from msgspec.structs import replace
 
 from exactring.datasets.manifest import ColumnKind
@@ -30,11 +29,13 @@ from exactring.ingest.keys.evidence import ColumnEvidence, KeyEvidence, merge_co
 from exactring.ingest.keys.forms import ValueReading
 from exactring.ingest.keys.given import GivenExclusions, read_filters
 from exactring.ingest.keys.lifting import CarriedColumn
-from exactring.ingest.keys.matching import VALUES, ColumnPlan
+from exactring.ingest.keys.matching import VALUES, ColumnPlan, digest_variants
 from exactring.ingest.options import PrepareOptions, normalize_name
 from exactring.ingest.plan.read_plan import ReadPlan
+from exactring.ingest.values.dates import list_date_formats
 from exactring.ingest.values.key_shapes import AMBIGUOUS_PATTERNS, UNAMBIGUOUS_SHAPES
 from exactring.ingest.values.keys import list_global_codes
+from exactring.ingest.values.notation import FixedNotation, NumberFormat
 from exactring.ingest.values.text import build_text_array
 
 
@@ -44,6 +45,7 @@ class CarriedExclusions(NamedTuple):
     exclusions: StoredExclusions
     directory: Path  # has their digest tables
     are_lifts_applied: bool = False  # if so, exclusions also records what they lifted
+    undecided_ranges: tuple[StoredExclusion, ...] = ()  # as in ColumnPlan
 
 
 class ColumnSummary(msgspec.Struct, frozen=True, kw_only=True):
@@ -152,9 +154,10 @@ def _decide_variants(column: ColumnPlan, total: ColumnEvidence) -> ColumnPlan:
         )
     distinct = DigestTable()
     if total.variant_keys:
-        is_beside = np.isin(np.concatenate(total.variant_rows), total.list_rows("given"))
-        keys = pc.unique(pa.concat_arrays(total.variant_keys).filter(is_beside))
-        distinct = DigestTable(content=sort_rows(digest_texts(column.name, keys)).tobytes())
+        keys, rows = pa.concat_arrays(total.variant_keys), np.concatenate(total.variant_rows)
+        is_beside = np.isin(rows, total.list_rows("given"))
+        digests = digest_variants(column, keys.filter(is_beside), rows[is_beside])
+        distinct = DigestTable(content=sort_rows(digests).tobytes())
     return replace(column, has_flag_letters=has_flag_letters, new_distinct=distinct)
 
 
@@ -177,7 +180,9 @@ def _list_readings(plan: ReadPlan, stored: StoredKeyColumn) -> dict[str, ValueRe
         description = repr(
             (kind, name in plan.feature_kinds, formats, notation.find_date_order(name))
         )
-        readings.setdefault(description, ValueReading(name, kind, plan.rules, notation))
+        readings.setdefault(
+            description, ValueReading(name, kind, plan.rules, notation, stored.type == "day")
+        )
     return readings
 
 
@@ -191,10 +196,13 @@ def _plan_column(
     readings, kind = _list_readings(plan, stored), _get_kind(plan, stored)
     table = open_table(carried.directory, stored.table_hash, directory)
     kept = CarriedColumn.from_items(stored, table.load_rows(), exclusions.items)
+    # The input that an exclusion was written for may have had decimal commas.
+    comma_notation = FixedNotation(kind, NumberFormat(","))
+    lift_readings = [*readings.values(), ValueReading(name, kind, plan.rules, comma_notation)]
     try:
         for text in options.lifted_exclusions:
             column, equals_sign, value = text.partition("=")
-            results = (kept.lift_text(item, value.strip()) for item in readings.values())
+            results = (kept.lift_text(item, value.strip()) for item in lift_readings)
             if equals_sign and normalize_name(column) == name and not any(results):
                 raise _build_lift_error(text, options, carried.exclusions)
         given, *others = read_given_exclusions(plan, options, stored)
@@ -231,6 +239,12 @@ def _plan_column(
         given=store_table(directory, [given_rows]),
         carried_ranges=tuple(kept.ranges),
         given_ranges=tuple(given.ranges),
+        undecided_ranges=(
+            *(item for item in given.ranges if item not in kept.ranges),
+            *(item for item in kept.ranges if item in carried.undecided_ranges),
+        ),
+        has_packed_months=not any("%y" in item for item in list_date_formats(plan.rules, name)),
+        has_given_dates=given.has_dates(),
         excludes_missing=kept.excludes_missing or given.excludes_missing,
         distinct=DigestTable(content=kept.distinct.tobytes()),
         has_distinct_variants=not (stored.type == "integer" or is_amount),

@@ -144,6 +144,9 @@ def _list_containing_keys(
             )
         if len(indices := np.flatnonzero(is_checked & is_included & (described.shapes == shape))):
             rows = find_containing_keys(described.forms.take(indices), values, width)
+            if width and earlier and size > width and earlier.max_leading_digits == 10:
+                shorter = find_containing_keys(described.forms.take(indices), values, width - 1)
+                rows = np.maximum(rows, shorter)  # most earlier keys may have one digit less
             texts = keys.keys.take(indices[rows[rows >= 0]]).to_pylist()
             pairs = zip(entry_indices[rows >= 0].tolist(), texts, strict=True)
             found += [ContainingKey(entry_index, shape, text) for entry_index, text in pairs]

@@ -2,7 +2,7 @@
 
 import operator
 import re
-from collections.abc import Sequence
+from collections.abc import Collection, Iterable, Sequence
 from decimal import Decimal
 from typing import NamedTuple
 
@@ -14,6 +14,7 @@ from exactring.datasets.manifest import ColumnKind
 from exactring.datasets.stored_exclusions import StoredExclusion
 from exactring.errors import InputError
 from exactring.ingest.keys.canonical import NUMBER_PATTERN, ColumnKeys, match_date_like, read_keys
+from exactring.ingest.keys.digest_tables import Rows, digest_texts
 from exactring.ingest.keys.forms import ISO_DATE, ValueReading, read_periods
 from exactring.ingest.keys.key_folding import convert_punctuation, fold_keys, match_joinable_keys
 from exactring.ingest.keys.times import DAY_LENGTH
@@ -29,6 +30,10 @@ _MONTH_OR_QUARTER = r"(?:19|20)\d\d(?:-0[1-9]|-1[0-2]|-?Q[1-4])"
 _SORTABLE_CODE = r"^(?:(?i:[fc]y ?\d+)|\d\d-(?:00|3[2-9]|[4-9]\d)-\d\d)$"
 _OPERATORS = {"greater_equal": operator.ge, "less_equal": operator.le}
 _PADDED_WIDTH = 40
+UNREADABLE_DATE = (
+    "which is not a date, or is ambiguous about day, month or century, but an exclusion compares "
+    "dates; pass the exclusion and --date-format [COLUMN=]PATTERN to `prepare`"
+)
 
 
 class RangeMatch(NamedTuple):
@@ -102,13 +107,13 @@ def match_range(item: StoredExclusion, keys: ColumnKeys, global_codes: Sequence[
         is_inside = np.logical_and.reduce([_compare_times(keys, *end) for end in ends.items()])
         is_packed = match_pattern(keys.keys, r"^\d+$")
         is_other = convert_to_mask(keys.times.is_null()) & (match_date_like(keys.keys) | is_packed)
-        problem = (
-            f"which is not a date, or is ambiguous about day, month or century, but {exclusion}; "
-            "pass --date-format [COLUMN=]PATTERN and the exclusion to `prepare`"
-        )
+        problem = UNREADABLE_DATE
     elif kind == "number":
-        is_other = ~match_pattern(keys.keys, NUMBER_PATTERN)
-        is_inside = _compare_numbers(pc.if_else(is_other, None, keys.keys), ends)
+        is_inside, is_other = is_variant, ~is_variant
+        for texts in [keys.keys] if keys.numbers is None else [keys.keys, keys.numbers]:
+            is_number = match_pattern(texts, NUMBER_PATTERN)
+            is_inside = is_inside | _compare_numbers(pc.if_else(is_number, texts, None), ends)
+            is_other = is_other & ~is_number
         problem = f"which is not a number, but {exclusion}"
     else:
         is_inside = _compare_texts(keys.keys, ends)
@@ -121,6 +126,7 @@ def match_range(item: StoredExclusion, keys: ColumnKeys, global_codes: Sequence[
         is_variant = is_folded_inside & ~is_inside
         is_misordered = is_inside & ~is_folded_inside & keys.is_present
         is_other = _match_ordered_keys(keys, [*ends.values()])
+        is_other = is_other | (is_misordered & bool(_build_code_pattern([*ends.values()])))
         problem = f"a number or date, but {exclusion}; write both as plain numbers or ISO dates"
     problems = [(is_other & keys.is_present, problem)]
     if kind == "number" and global_codes and (is_inside & keys.is_missing).any():
@@ -131,6 +137,31 @@ def match_range(item: StoredExclusion, keys: ColumnKeys, global_codes: Sequence[
         )
         problems.append((is_inside & match_pattern(keys.keys, f"^0*(?:{codes})$"), problem))
     return RangeMatch(is_inside & keys.is_present & ~is_other, is_variant, is_misordered, problems)
+
+
+def digest_layouts(item: StoredExclusion, keys: pa.Array) -> Rows:
+    """Return for each variant the digest of all with its case, separators and padding."""
+    for pattern, symbol in (r"\p{Ll}+", "a"), (r"\p{Lu}+", "A"), (r"[1-9]\d*", "9"):
+        keys = pc.replace_substring_regex(keys, pattern, symbol)
+    return digest_texts(item.column, pc.utf8_replace_slice(keys, 0, 0, f"{describe_range(item)}\t"))
+
+
+def digest_order_mark(item: StoredExclusion) -> Rows:
+    """Among the distinct keys, it says that the range's first input had no misordered key."""
+    return digest_layouts(item, build_text_array([""]))
+
+
+def list_order_marks(
+    ranges: Iterable[StoredExclusion], misordered_ranges: Collection[str]
+) -> list[StoredExclusion]:
+    """Return the items for ranges after their first input."""
+    return [
+        StoredExclusion(
+            column=item.column, kind="distinct", digests=digest_order_mark(item).tobytes()
+        )
+        for item in ranges
+        if get_range_kind(item) == "text" and describe_range(item) not in misordered_ranges
+    ]
 
 
 def _list_ends(item: StoredExclusion) -> dict[str, str]:

@@ -8,19 +8,20 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from exactring.datasets.manifest import ValueRules
-from exactring.ingest.keys.canonical import NUMBER_PATTERN, ColumnKeys, read_keys
+from exactring.ingest.keys.canonical import NUMBER_PATTERN, ColumnKeys, read_keys, read_numbers
 from exactring.ingest.keys.evidence import ColumnEvidence, KeyEvidence
 from exactring.ingest.keys.given import MAX_EXAMPLE_COUNT
 from exactring.ingest.keys.matching import ColumnPlan, KeyMatches, match_keys, unite_masks
 from exactring.ingest.keys.plan import KeyPlan
 from exactring.ingest.keys.profiling import list_examples, profile_keys
-from exactring.ingest.keys.ranges import describe_range, get_range_kind
+from exactring.ingest.keys.ranges import get_range_kind
 from exactring.ingest.keys.shapes import match_float_cells
+from exactring.ingest.plan.read_plan import PlannedNotation
 from exactring.ingest.sources.chunk import Chunk, Column, Mask, convert_to_numpy
+from exactring.ingest.values.notation import FixedNotation, NumberFormat
 from exactring.ingest.values.numbers import match_pattern
 from exactring.numerics.sampling.ranges import convert_ranges_to_mask, merge_ranges
 
-MISORDERED_SUFFIX = " only as text"  # in selected_counts, after the name of a range
 _MAX_ROUNDING_ERROR = 0.005  # relative, of a number with three significant digits
 
 
@@ -80,27 +81,33 @@ def _match_indices(key_plan: KeyPlan, chunk: Chunk) -> Mask:
 
 
 def _match_column(plan: ColumnPlan, rules: ValueRules, chunk: Chunk) -> _MatchedColumn:
-    notation = chunk.notation.get_selection_notation().copy_without_history()
-    cells = replace(chunk, notation=notation).get_column(plan.name, rules)
+    assert isinstance(chunk.notation, PlannedNotation)
+    notation = chunk.notation.get_selection_notation()
+    cells = replace(chunk, notation=notation.copy_without_history()).get_column(plan.name, rules)
     keys = read_keys(cells, plan.kind, plan.stored.type)
-    return _MatchedColumn(plan, cells, keys, match_keys(plan, keys))
+    has_numeric_range = any(get_range_kind(item) == "number" for item in plan.ranges)
+    if cells.cells.type == pa.float32() or (plan.kind == "text" and has_numeric_range):
+        keys = replace(keys, numbers=read_numbers(cells))
+    matches = match_keys(plan, keys)
+    if plan.compares_keys and any(
+        name == plan.name for name, _ in notation.decisions.assumed_shapes
+    ):
+        with_comma = replace(cells, notation=FixedNotation(plan.kind, NumberFormat(",")))
+        other = match_keys(plan, read_keys(with_comma, plan.kind, plan.stored.type))
+        is_ambiguous = unite_masks(keys, other.selected) & ~unite_masks(keys, matches.selected)
+        problem = "whose mark could be decimal or group thousands; pass --decimal-mark"
+        matches.problems.append((is_ambiguous, problem))
+    return _MatchedColumn(plan, cells, keys, matches)
 
 
 def _refuse_cells(column: _MatchedColumn, is_checked: Mask) -> None:
     """is_checked has the rows that no exclusion on another column, or by index, selects."""
     plan, cells, keys, matches = column
-    if len(rows := np.flatnonzero(keys.is_invalid[keys.codes] & is_checked)) > 0:
+    is_invalid = keys.is_invalid & ~unite_masks(keys, matches.selected)
+    if len(rows := np.flatnonzero(is_invalid[keys.codes] & is_checked)) > 0:
         read_keys(cells.take_rows(rows), plan.kind, plan.stored.type, is_strict=True)
     for is_refused, problem in matches.problems:
         cells.refuse_rows(is_refused[keys.codes] & is_checked, problem)
-    for name, is_misordered in matches.misordered.items():
-        if plan.stored.selected_counts.get(name + MISORDERED_SUFFIX) == 0:
-            others = {other: mask for other, mask in matches.selected.items() if other != name}
-            cells.refuse_rows(
-                (is_misordered & ~unite_masks(keys, others))[keys.codes] & is_checked,
-                f"which is in the excluded range {name} only by its spelling, unlike any earlier "
-                "key. Exclude it as a value, or lift the range and give it again",
-            )
 
 
 def _gather_evidence(column: _MatchedColumn, is_included: Mask, first_index: int) -> ColumnEvidence:
@@ -108,13 +115,11 @@ def _gather_evidence(column: _MatchedColumn, is_included: Mask, first_index: int
     row_counts = included_counts = np.bincount(keys.codes, minlength=len(keys.keys))
     if not is_included.all():
         included_counts = np.bincount(keys.codes[is_included], minlength=len(keys.keys))
-    evidence = profile_keys(plan, keys, included_counts)
-    masks = matches.selected | {
-        describe_range(item) + MISORDERED_SUFFIX: matches.misordered[describe_range(item)]
-        for item in plan.ranges
-        if get_range_kind(item) == "text"
+    evidence = profile_keys(plan, keys, included_counts * ~matches.is_distinct)
+    evidence.selected_counts = {
+        name: int(row_counts @ mask) for name, mask in matches.selected.items()
     }
-    evidence.selected_counts = {name: int(row_counts[mask].sum()) for name, mask in masks.items()}
+    evidence.misordered_ranges = matches.misordered_ranges
     evidence.examples["variant"] = list_examples(keys, matches.is_variant)
     evidence.carried_rows = (matches.carried_rows,) * (len(matches.carried_rows) > 0)
     evidence.given_rows = (matches.given_rows,) * (len(matches.given_rows) > 0)

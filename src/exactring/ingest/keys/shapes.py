@@ -11,7 +11,6 @@ from exactring.ingest.keys.digest_tables import NO_ROWS, Rows, sort_rows
 from exactring.ingest.sources.arrow_types import has_text_type
 from exactring.ingest.sources.chunk import Mask, convert_to_numpy
 from exactring.ingest.sources.lines import get_text_buffers
-from exactring.ingest.values.key_shapes import may_have_marks
 from exactring.job.arrays import Bytes, Int64Array
 from exactring.kernels.jit import compile_kernel, inline_kernel
 
@@ -20,7 +19,7 @@ OPAQUE_PATTERN = "*"  # of a key with more than _MAX_RUN_COUNT runs, like a hash
 _MAX_RUN_COUNT = 4
 _ZERO, _NINE, _LETTER, _LAST_LETTER, _OPAQUE = b"09AZ*"
 _TEXTS = "Array(int64, 1, 'C', readonly=True), Array(uint8, 1, 'C', readonly=True)"
-_EXPONENT_FORM = r"^\s*[-+]?\d[.,](?P<fraction>\d{2,})[eE]\+?(?P<exponent>\d{1,2})\s*$"
+_EXPONENT_FORM = r"^\s*[-+]?\d(?:[.,](?P<fraction>\d+)[eE]\+?|[eE]\+)(?P<exponent>\d{1,2})\s*$"
 
 
 class KeyDescriptions(NamedTuple):
@@ -160,9 +159,14 @@ def match_float_cells(cells: pa.Array) -> tuple[Mask, Mask]:
         values = abs(convert_to_numpy(cells))
         is_large = np.isfinite(values) & (values > 2 << np.finfo(values.dtype).nmant)
         return is_large, is_large
-    if not (has_text_type(cells) and may_have_marks(cells)):
+    if not (has_text_type(cells) and _has_letter_e(cells)):
         return (is_large := np.zeros(len(cells), np.bool_)), is_large
     fractions, exponents = pc.extract_regex(cells, _EXPONENT_FORM).flatten()
     digit_counts = convert_to_numpy(pc.binary_length(fractions).fill_null(0))
     powers = convert_to_numpy(exponents.fill_null("0").cast(pa.int64()))
-    return digit_counts > 0, digit_counts < powers
+    # R writes an exact 100000 as 1e+05, and 1.5E25 may be a code.
+    return (digit_counts > 1) | ((powers > 8) & (powers < 20)), digit_counts < powers
+
+
+def _has_letter_e(texts: pa.Array) -> bool:
+    return bool((np.frombuffer(texts.buffers()[2] or b"", np.uint8) | 32 == ord("e")).any())

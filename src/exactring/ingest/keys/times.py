@@ -63,12 +63,18 @@ def mark_instants(times: pa.Array) -> pa.Array:
 def format_time_forms(texts: pa.Array) -> pa.Array:
     """Return the form that a digest table has for each day, second or marked instant."""
     texts = pc.if_else(pc.ends_with(texts, "infinity"), None, texts)
-    stamps = pc.utf8_slice_codeunits(texts, 0, SECOND_LENGTH).cast(pa.timestamp("s"))
+    seconds = pc.utf8_replace_slice(texts, SECOND_LENGTH, SECOND_LENGTH, " 00:00:00")
+    seconds = pc.utf8_slice_codeunits(seconds, 0, SECOND_LENGTH)
+    stamps = pc.strptime(seconds, "%Y-%m-%d %H:%M:%S", "s", error_is_null=True)
     bits = stamps.cast(pa.int64()).cast(pa.float64()).view(pa.int64()).cast(pa.large_string())
     is_day = pc.equal(pc.binary_length(texts), DAY_LENGTH)
     day, time, empty = build_text_array(["day8 ", "time8 ", ""])
     fractions = pc.utf8_slice_codeunits(texts, SECOND_LENGTH, 2 * SECOND_LENGTH)
     return pc.binary_join_element_wise(pc.if_else(is_day, day, time), bits, fractions, empty)
+
+
+def remove_offsets(texts: pa.Array) -> pa.Array:
+    return pc.replace_substring_regex(texts, r"(:\d\d(?:[.,]\d+)?) ?[-+]\d\d(?::?\d\d)?$", r"\1")
 
 
 def _parse_offsets(column: Column) -> FloatArray:
