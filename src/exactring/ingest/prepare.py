@@ -162,6 +162,7 @@ def prepare_dataset(
             _describe_checkpoint(runner, scanned, restored_count),
             write_dataset_checksums(directory),
             lineage.exclusion_counts,
+            tuple(source.name for source in read_plan.sources),
         )
 
 

@@ -24,6 +24,8 @@ from exactring.datasets.stored_keys import ExclusionCount, KeyProfile, StoredKey
 from exactring.errors import InputError
 from exactring.ingest.keys.changes import Change, KeyComparison, extend_profile
 from exactring.ingest.keys.digest_tables import (
+    NO_ROWS,
+    Rows,
     count_values,
     decode_rows,
     find_rows,
@@ -60,6 +62,7 @@ class Account(NamedTuple):
     exclusions: StoredExclusions  # without the hashes of the digest tables
     # The columns of a full snapshot in which a new exclusion selects nothing.
     deleted_names: tuple[str, ...]
+    missed_digests: dict[str, Rows]  # of GivenExclusions.digest_spellings, by column
     erased_key_counts: dict[str, int]  # by categorical column, because of deleted_names
     warn: Callable[[str], None]
 
@@ -99,6 +102,7 @@ def account_exclusions(
         tuple(count for item in accounts for count in item.list_counts()),
         exclusions,
         tuple(item.column.name for item in accounts if item.has_deleted_records),
+        {item.column.name: item.missed_digests for item in accounts},
         {},
         warn,
     )
@@ -146,7 +150,7 @@ class _ColumnAccount:
         self._files, self._warn = list(map(merge_columns, parts)), warn
         self._total = merge_columns(self._files)
         self._is_allowed = column.name in map(normalize_name, options.allow_unmatched)
-        self.has_deleted_records = False
+        self.has_deleted_records, self.missed_digests = False, NO_ROWS
 
     def list_items(self) -> list[StoredExclusion]:
         column = self.column
@@ -176,6 +180,8 @@ class _ColumnAccount:
         column, total, stored = self.column, self._total, self.column.stored
         if stored.type is None and self._infer_type() == "day":
             self._refuse_offsets()
+        if self._summary.is_widened:
+            self._warn(f"column {column.name!r} had only integers as keys, and now has text")
         has_carried = bool(column.carried or column.carried_ranges)
         has_new_misses, has_losses = self._report_given(), self._has_losses()
         is_unaccounted = has_losses or has_new_misses
@@ -211,7 +217,7 @@ class _ColumnAccount:
             type=stored.type or self._infer_type(),
             has_offsets=bool(total.counts.get("offset")),
             value_sample=thin_sample(
-                decode_rows(stored.value_sample + column.given_sample)
+                decode_rows(stored.value_sample + column.given_sample + total.selected_sample)
             ).tobytes(),
             selected_counts=dict(sorted(counts.items())),
             profile=new_profile,
@@ -223,7 +229,8 @@ class _ColumnAccount:
             return None
         if column.kind == "date":
             return "instant" if counts["time"] else "day"
-        return "text" if counts["text"] or column.distinct or column.new_distinct else "integer"
+        has_variants = counts["padded"] or column.distinct or column.new_distinct
+        return "text" if counts["text"] or has_variants else "integer"
 
     def _refuse_offsets(self) -> None:
         for item in self._options.excluded_filters:
@@ -285,6 +292,8 @@ class _ColumnAccount:
             return False
         given = read_given_exclusions(self._plan, self._options, column.stored)[0]
         self._warn(given.describe_misses(is_missed))
+        if self._plan.feature_kinds.get(name) == "text":
+            self.missed_digests = given.digest_spellings(is_missed)
         missed_rows = column.given.load_rows()[rows[is_missed[value_indices]]]
         return not find_rows(column.carried.load_rows(), missed_rows)[1].all()
 

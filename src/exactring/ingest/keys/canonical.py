@@ -29,6 +29,7 @@ from exactring.job.arrays import Int32Array, Int64Array
 NUMBER_PATTERN = r"^[-+]?(?:\d+(?:\.\d+)?(?:[eE][-+]?\d{1,3})?|(?i:inf|infinity))$"
 MISSING_PREFIX = "\t"  # of a --missing-value in a key file; no key has a tab
 _DATE_LIKE = f"^(?:{build_date_like_pattern()})$"
+_ORDINAL_DATE = r"^(?:19|20)\d\d-[0-3]\d\d$"
 _PLAIN = r"^(?:\d+|[A-Za-z]+\d+)$"  # its own key in every notation
 
 
@@ -48,6 +49,11 @@ class ColumnKeys:
     @cached_property
     def folded_forms(self) -> tuple[pa.Array, Int64Array]:
         return list_folded_forms(self.keys.fill_null(""))
+
+    @cached_property
+    def shortest_forms(self) -> pa.Array:
+        """Return one folded form for each key, which nearly all its variants have too."""
+        return select_shortest_forms(*self.folded_forms)
 
     @cached_property
     def is_present(self) -> Mask:
@@ -79,7 +85,9 @@ def read_keys(
     is_missing = _match_declared_values(cells, kind)
     is_date = np.full(len(is_missing), kind == "date" or has_date_type(cells.cells))
     if kind != "date" and has_text_type(cells.cells):
-        is_date = match_date_like(cells.cells) | match_date_formats(named)
+        is_date = match_pattern(cells.cells, f"{_DATE_LIKE}|{_ORDINAL_DATE}") | match_date_formats(
+            named
+        )
     format_dates = partial(format_times, has_days=key_type == "day")
     times, is_invalid = convert_valid_cells(named, format_dates, is_date)
     is_invalid &= (kind == "date") & ~is_missing
@@ -146,6 +154,14 @@ def parse_key_lines(lines: pa.Array, has_dates: bool) -> ColumnKeys:
         pa.nulls(len(keys), pa.large_string()),
         convert_to_numpy(encoded.indices),
     )
+
+
+def select_shortest_forms(forms: pa.Array, key_indices: Int64Array) -> pa.Array:
+    """The arguments are the result of list_folded_forms."""
+    if len(forms) == (count := key_indices.max(initial=-1) + 1):
+        return forms
+    order = np.lexsort((convert_to_numpy(pc.binary_length(forms)), key_indices))
+    return forms.take(order[np.searchsorted(key_indices[order], np.arange(count))])
 
 
 def match_date_like(texts: pa.Array) -> Mask:

@@ -6,7 +6,7 @@ from typing import NamedTuple
 from exactring.datasets.stored_keys import ROW_BYTES, KeyProfile, KeyShape
 from exactring.ingest.keys.digest_tables import decode_rows, find_rows
 from exactring.ingest.keys.evidence import MAX_AFFIX_COUNT, ColumnEvidence, thin_affixes
-from exactring.ingest.keys.matching import ColumnPlan
+from exactring.ingest.keys.matching import VALUES, ColumnPlan
 from exactring.ingest.keys.profiling import list_known_entries
 from exactring.ingest.keys.shapes import OPAQUE_PATTERN, decode_shape, thin_sample
 
@@ -86,6 +86,8 @@ class KeyComparison:
         return bool(self._list_new_shapes(self._total))
 
     def find_change(self) -> Change | None:
+        if keys := self._total.examples.get("returned"):
+            return Change("that are other spellings of excluded ones", keys)
         if self._column.kind == "number" and any("." in pattern for pattern in self._sizes):
             return None  # amounts have no shape, and their canonical form is exact
         return (
@@ -114,6 +116,10 @@ class KeyComparison:
                 )
                 return Change(description, item.examples["inexact"], index)
         return None
+
+    def _has_fewer_records(self) -> bool:
+        counts = self._total.selected_counts, self._column.stored.selected_counts
+        return counts[0].get(VALUES, 0) < counts[1].get(VALUES, 0)
 
     def _find_entries(self, sample: bytes) -> frozenset[int]:
         indices, is_found = find_rows(list_known_entries(self._column), decode_rows(sample))
@@ -194,6 +200,8 @@ class KeyComparison:
             elif self._is_regular and self._has_identifiers:
                 is_foreign = OPAQUE_PATTERN in patterns or not self.has_earlier_keys(evidence)
                 is_changed = self._is_unaccounted or (is_foreign and share > _MAX_CHANCE_SHARE)
+            elif not self._has_identifiers and self._has_fewer_records():
+                is_unusual = is_changed = True  # an excluded category may have been renamed
             else:
                 is_changed = (self._is_unaccounted and self.lost_share > 0) or (
                     self._has_identifiers

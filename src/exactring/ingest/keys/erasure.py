@@ -22,6 +22,7 @@ def find_erased_keys(
                 for table in (column.carried, column.given, column.distinct)
             )
             is_excluded = is_excluded | ((is_carried | is_given) & ~is_distinct)
+            is_excluded |= find_rows(account.missed_digests[name], digests)[1]
     if not account.deleted_names:
         return is_excluded & ~is_included
     # No row shows any more which keys were those of the deleted records.

@@ -18,11 +18,11 @@ MAX_AFFIX_COUNT = 64  # one more shows that the keys are free text
 _Key = TypeVar("_Key")
 _Value = TypeVar("_Value")
 
-# Of the included rows: those with a key, and those whose key is no plain integer, has a time, has
-# another day in UTC, is round, is a large float, or is a float that stands for several integers.
-CountName = Literal["present", "text", "time", "offset", "round", "float", "inexact"]
-# Selected variants; included keys that have the digits of another known one, or are as above.
-ExampleName = Literal["variant", "resembling", "round", "inexact"]
+# Of the included rows: those with a key, and those whose key is no integer, is a padded one, has a
+# time or another day in UTC, is round, or is a large float, which may stand for several integers.
+CountName = Literal["present", "text", "padded", "time", "offset", "round", "float", "inexact"]
+# Selected variants; included keys that have the digits of a known one, are excluded, or as above.
+ExampleName = Literal["variant", "resembling", "returned", "round", "inexact"]
 
 
 class ShapeEvidence(NamedTuple):
@@ -57,6 +57,7 @@ class ColumnEvidence(msgspec.Struct, kw_only=True):
     variant_rows: tuple[np.ndarray, ...] = ()
     variant_keys: tuple[pa.Array, ...] = ()
     misordered_ranges: frozenset[str] = frozenset()
+    selected_sample: bytes = b""  # of the keys that the values of a converted column select
     retained_index: int | None = None  # in a rebuild, of the first included record that they select
     # The included keys.
     shapes: dict[int, ShapeEvidence] = {}
@@ -109,6 +110,7 @@ def merge_columns(parts: Sequence[ColumnEvidence]) -> ColumnEvidence:
         variant_rows=join_tuples(lambda part: part.variant_rows),
         variant_keys=join_tuples(lambda part: part.variant_keys),
         misordered_ranges=frozenset(join_tuples(lambda part: part.misordered_ranges)),
+        selected_sample=thin_sample(*(decode_rows(x.selected_sample) for x in parts)).tobytes(),
         retained_index=min(retained, default=None),
         shapes=_merge_mappings((part.shapes for part in parts), ShapeEvidence.merge_with),
         affixes=thin_affixes(join_tuples(lambda part: part.affixes)),

@@ -1,18 +1,21 @@
 """The exclusions that options or a job give for one column, read like its cells."""
 
+import itertools
 from collections.abc import Iterable
 from typing import NamedTuple
 
 import numpy as np
 
 from exactring.datasets.stored_exclusions import StoredExclusion
+from exactring.ingest.keys.digest_tables import Rows, digest_texts, sort_rows
 from exactring.ingest.keys.forms import ISO_DATE, ValueReading, ValueRows, digest_values
+from exactring.ingest.keys.key_folding import list_number_spellings
 from exactring.ingest.keys.ranges import describe_range, get_range_kind, read_filter
 from exactring.ingest.keys.shapes import thin_sample
 from exactring.ingest.options import ColumnFilter
 from exactring.ingest.sources.chunk import Mask
 from exactring.ingest.values.numbers import match_pattern
-from exactring.ingest.values.text import build_text_array
+from exactring.ingest.values.text import build_text_array, parse_texts
 
 MAX_EXAMPLE_COUNT = 5
 _MAX_MISS_COUNT = 20
@@ -51,6 +54,12 @@ class GivenExclusions(NamedTuple):
         while (middle := len(texts) // 2) > 0:
             texts = texts[:middle] if has_difference(texts[:middle]) else texts[middle:]
         return texts[0] if texts else None
+
+    def digest_spellings(self, is_missed: Mask) -> Rows:
+        """Return the sorted digests of the categories that the missed values may have been."""
+        column = self.reading.build_column([*itertools.compress(self.values, is_missed)])
+        spellings = list_number_spellings(parse_texts(column).drop_null())
+        return sort_rows(digest_texts(column.name, spellings))
 
     def describe_misses(self, is_missed: Mask) -> str:
         """is_missed has one item for each of values."""

@@ -253,7 +253,9 @@ def _match_part(
         keys = parse_key_lines(lines, has_dates)
         matches = match_keys(column, keys)
         describe_row = partial(_describe_record, first_index)
-        cells = Column(column.name, column.name, lines, describe_row=describe_row)
+        cells = Column(
+            column.name, column.name, keys.keys.take(keys.codes), describe_row=describe_row
+        )
         for is_refused, problem in matches.problems:
             cells.refuse_rows(is_refused[keys.codes], problem)
         is_selected = (unite_masks(keys, matches.selected) & ~matches.is_variant)[keys.codes]

@@ -191,3 +191,14 @@ def _add_separator_forms(keys: pa.Array, folded: pa.Array) -> tuple[pa.Array, In
     has_second = pc.or_(has_second, pc.match_substring_regex(keys.take(others), _TWO_GROUPS))
     second = pc.if_else(is_joined, separated, joined).filter(has_second)
     return pa.concat_arrays([folded, second]), np.append(rows, others[np.asarray(has_second)])
+
+
+def list_number_spellings(keys: pa.Array) -> pa.Array:
+    """Return keys, and for each integer the texts with a plus sign or grouping that equal it."""
+    integers = keys.filter(pc.match_substring_regex(keys, r"^[1-9]\d*$"))
+    reversed_groups = pc.replace_substring_regex(pc.utf8_reverse(integers), r"(\d{3})", r"\1,")
+    grouped = pc.utf8_ltrim(pc.utf8_reverse(reversed_groups), ",")
+    millions = grouped.filter(pc.match_substring_regex(grouped, ",.*,"))
+    spellings = [grouped, pc.replace_substring(millions, ",", ".")]
+    spellings += [pc.replace_substring(grouped, ",", mark) for mark in " '_"]
+    return pa.concat_arrays([keys, pc.utf8_replace_slice(integers, 0, 0, "+"), *spellings])

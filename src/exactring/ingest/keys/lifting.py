@@ -21,6 +21,7 @@ from exactring.ingest.keys.digest_tables import (
     sort_rows,
 )
 from exactring.ingest.keys.forms import ValueReading, digest_values, list_key_forms
+from exactring.ingest.keys.given import GivenExclusions
 from exactring.ingest.keys.ranges import digest_order_mark, match_range, read_filter
 from exactring.ingest.keys.shapes import thin_sample
 from exactring.ingest.options import ColumnFilter
@@ -74,6 +75,8 @@ class CarriedColumn:
             elif item in self.ranges:
                 self.ranges.remove(item)
                 self.distinct = self.distinct[~find_rows(digest_order_mark(item), self.distinct)[1]]
+                ends = GivenExclusions(reading, [], [item], False).digest_values(False).sample
+                self.sample = self.sample[~find_rows(ends, self.sample)[1]]
                 self.lifted_items.append(item)
                 return True
         return self._lift_value(reading, text, may_be_variant=False)

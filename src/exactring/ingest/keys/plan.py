@@ -122,13 +122,13 @@ def resolve_key_plan(
     columns, summaries = [], []
     for column, summary in zip(key_plan.columns, key_plan.summaries, strict=True):
         total = merge_columns([item.get_column(column.name) for item in evidence if item])
-        if column.stored.type == "integer" and total.counts.get("text"):
+        if column.stored.type == "integer" or summary.is_widened:
             # Padding still distinguishes no keys in this input, as in the earlier ones.
-            columns.append(replace(column, stored=replace(column.stored, type="text")))
-            summaries.append(replace(summary, is_widened=True))
-        else:
-            columns.append(_decide_variants(column, total))
-            summaries.append(summary)
+            summary = replace(summary, is_widened=bool(total.counts.get("text")))
+            stored = replace(column.stored, type="text" if summary.is_widened else "integer")
+            column = replace(column, stored=stored)
+        columns.append(_decide_variants(column, total))
+        summaries.append(summary)
     return replace(key_plan, columns=tuple(columns), summaries=tuple(summaries))
 
 

@@ -50,17 +50,16 @@ def list_examples(keys: ColumnKeys, is_example: Mask) -> tuple[str, ...]:
     return tuple(keys.keys.take(np.flatnonzero(is_example)[: MAX_EXAMPLE_COUNT + 1]).to_pylist())
 
 
-def profile_keys(column: ColumnPlan, keys: ColumnKeys, row_counts: Int64Array) -> ColumnEvidence:
-    """row_counts has the number of included rows of each key."""
+def profile_keys(
+    column: ColumnPlan, keys: ColumnKeys, row_counts: Int64Array, has_value: Mask | None
+) -> ColumnEvidence:
+    """row_counts has the included rows of each key, and has_value whether a value selects it."""
     described, is_included = describe_keys(keys), (row_counts > 0) & keys.is_present
-    is_integer = convert_to_mask(
-        pc.and_not(pc.ascii_is_decimal(keys.keys), pc.starts_with(keys.keys, "0"))
-    )
-    if column.kind != "date" and column.stored.type != "text" and not is_integer.all():
-        is_integer = match_pattern(keys.keys, r"^(?:0|-?[1-9]\d*)$")
+    is_integer = match_pattern(keys.keys, r"^-?\d+$")
     masks: dict[CountName, Mask] = {
         "present": is_included,
         "text": ~is_integer,
+        "padded": is_integer & match_pattern(keys.keys, "^-?0."),
         "time": convert_to_mask(pc.greater(pc.binary_length(keys.keys), DAY_LENGTH)),
         "offset": convert_to_mask(keys.local_days.is_valid()),
         "round": described.is_round,
@@ -74,6 +73,10 @@ def profile_keys(column: ColumnPlan, keys: ColumnKeys, row_counts: Int64Array) -
         affixes=tuple(affixes[: MAX_AFFIX_COUNT + 1].tolist()),
         sample=thin_sample(described.entries[is_included]).tobytes(),
     )
+    if column.stored.is_converted and has_value is not None:  # its table lacks some forms
+        evidence.selected_sample = thin_sample(described.entries[has_value]).tobytes()
+        was_selected = find_rows(decode_rows(column.stored.value_sample), described.entries)[1]
+        evidence.examples["returned"] = list_examples(keys, was_selected & is_included)
     if len(known := list_known_entries(column)) > 0:
         has_digits = find_rows(known, described.entries, np.uint64(0))[1] & keys.is_present
         rows, is_known = find_rows(known, described.entries[has_digits])

@@ -13,10 +13,16 @@ import pyarrow.compute as pc
 from exactring.datasets.manifest import ColumnKind
 from exactring.datasets.stored_exclusions import StoredExclusion
 from exactring.errors import InputError
-from exactring.ingest.keys.canonical import NUMBER_PATTERN, ColumnKeys, match_date_like, read_keys
+from exactring.ingest.keys.canonical import (
+    NUMBER_PATTERN,
+    ColumnKeys,
+    match_date_like,
+    read_keys,
+    select_shortest_forms,
+)
 from exactring.ingest.keys.digest_tables import Rows, digest_texts
 from exactring.ingest.keys.forms import ISO_DATE, ValueReading, read_periods
-from exactring.ingest.keys.key_folding import convert_punctuation, fold_keys, match_joinable_keys
+from exactring.ingest.keys.key_folding import list_folded_forms
 from exactring.ingest.keys.times import DAY_LENGTH
 from exactring.ingest.options import ColumnFilter
 from exactring.ingest.sources.chunk import Mask, convert_to_mask, convert_to_numpy
@@ -105,8 +111,7 @@ def match_range(item: StoredExclusion, keys: ColumnKeys, global_codes: Sequence[
     exclusion = f"the exclusion has the ends {[*ends.values()]}"
     if kind == "date":
         is_inside = np.logical_and.reduce([_compare_times(keys, *end) for end in ends.items()])
-        is_packed = match_pattern(keys.keys, r"^\d+$")
-        is_other = convert_to_mask(keys.times.is_null()) & (match_date_like(keys.keys) | is_packed)
+        is_other = convert_to_mask(keys.times.is_null())
         problem = UNREADABLE_DATE
     elif kind == "number":
         is_inside, is_other = is_variant, ~is_variant
@@ -117,12 +122,10 @@ def match_range(item: StoredExclusion, keys: ColumnKeys, global_codes: Sequence[
         problem = f"which is not a number, but {exclusion}"
     else:
         is_inside = _compare_texts(keys.keys, ends)
-        is_joined = match_joinable_keys(build_text_array(ends.values())).false_count == 0
-        folded_ends = _pad_numbers(build_text_array(ends.values()), is_joined).to_pylist()
-        is_folded_inside = keys.is_present & _compare_texts(
-            _pad_numbers(keys.keys.fill_null(""), is_joined),
-            dict(zip(ends, folded_ends, strict=True)),
-        )
+        forms = select_shortest_forms(*list_folded_forms(build_text_array(ends.values())))
+        folded_ends = dict(zip(ends, _pad_numbers(forms).to_pylist(), strict=True))
+        is_folded_inside = _compare_texts(_pad_numbers(keys.shortest_forms), folded_ends)
+        is_folded_inside &= keys.is_present
         is_variant = is_folded_inside & ~is_inside
         is_misordered = is_inside & ~is_folded_inside & keys.is_present
         is_other = _match_ordered_keys(keys, [*ends.values()])
@@ -198,9 +201,9 @@ def _compare_numbers(texts: pa.Array, ends: dict[str, str]) -> Mask:
     return is_inside
 
 
-def _pad_numbers(keys: pa.Array, is_joined: bool) -> pa.Array:
-    """Return folded keys whose order as text is that of their first number."""
-    folded = fold_keys(convert_punctuation(keys), 0 if is_joined else 2**62)
+def _pad_numbers(forms: pa.Array) -> pa.Array:
+    """Return folded forms whose order as text is that of their first number."""
+    folded = pc.replace_substring_regex(forms, "[ _]", "-")
     padded = pc.replace_substring_regex(folded, r"^(\D*)(\d)", rf"\1{'0' * _PADDED_WIDTH}\2")
     pattern = rf"^(\D*)0*(\d{{{_PADDED_WIDTH}}})"
     return pc.replace_substring_regex(padded, pattern, r"\1\2")

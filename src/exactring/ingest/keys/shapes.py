@@ -87,10 +87,7 @@ def _describe_texts(offsets: Int64Array, content: Bytes, entries: Rows, fields: 
 
 
 def describe_keys(keys: ColumnKeys) -> KeyDescriptions:
-    forms, owners = keys.folded_forms
-    if len(forms) > (count := len(keys.keys)):
-        order = np.lexsort((convert_to_numpy(pc.binary_length(forms)), owners))
-        forms = forms.take(order[np.searchsorted(owners[order], np.arange(count))])
+    forms, count = keys.shortest_forms, len(keys.keys)
     entries, fields = np.empty((count, 2), np.uint64), np.empty((5, count), np.int64)
     _describe_texts(*get_text_buffers(forms), entries, fields)
     return KeyDescriptions(

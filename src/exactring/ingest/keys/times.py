@@ -26,8 +26,9 @@ def format_times(column: Column, has_days: bool = False) -> pa.Array:
     if has_days:
         is_local_midnight = (finite_seconds + offsets) % SECONDS_PER_DAY == 0
         finite_seconds = finite_seconds + offsets * is_local_midnight
+        has_time = (finite_seconds % SECONDS_PER_DAY != 0) | convert_to_mask(fractions.is_valid())
         column.refuse_rows(
-            (finite_seconds % SECONDS_PER_DAY != 0) | convert_to_mask(fractions.is_valid()),
+            has_time & np.isfinite(seconds),
             "a time, but the keys of earlier datasets are days. Export days, or pass "
             f"--allow-unmatched {column.name} to make it a column of instants",
         )

@@ -395,14 +395,3 @@ def _parse_date_cells(column: Column) -> FloatArray:
             error.is_invalid = np.isin(np.arange(len(codes)), rows[error.is_invalid])
         raise
     return seconds
-
-
-def list_number_spellings(keys: pa.Array) -> pa.Array:
-    """Return keys, and for each integer the texts with a plus sign or grouping that equal it."""
-    integers = keys.filter(match_pattern(keys, r"^[1-9]\d*$"))
-    reversed_groups = pc.replace_substring_regex(pc.utf8_reverse(integers), r"(\d{3})", r"\1,")
-    grouped = pc.utf8_ltrim(pc.utf8_reverse(reversed_groups), ",")
-    millions = grouped.filter(match_pattern(grouped, ",.*,"))
-    spellings = [grouped, pc.replace_substring(millions, ",", ".")]
-    spellings += [pc.replace_substring(grouped, ",", mark) for mark in " '_"]
-    return pa.concat_arrays([keys, pc.utf8_replace_slice(integers, 0, 0, "+"), *spellings])

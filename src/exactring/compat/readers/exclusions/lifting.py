@@ -16,7 +16,6 @@ from exactring.compat.readers.exclusions.carried_exclusions import (
     digest_filters,
     digest_tokens,
     digest_values,
-    list_number_spellings,
 )
 from exactring.compat.readers.exclusions.cell_readings import build_notation
 from exactring.compat.readers.exclusions.filters import classify_values
@@ -39,7 +38,12 @@ from exactring.datasets.stored_exclusions import (
 )
 from exactring.datasets.stored_notation import StoredNotation
 from exactring.errors import InputError
-from exactring.ingest.keys.key_folding import list_cell_forms, list_flag_forms, list_folded_forms
+from exactring.ingest.keys.key_folding import (
+    list_cell_forms,
+    list_flag_forms,
+    list_folded_forms,
+    list_number_spellings,
+)
 from exactring.ingest.options import ColumnFilter, PrepareOptions, normalize_name
 from exactring.ingest.sources.chunk import Mask
 from exactring.ingest.values.key_shapes import split_by_shape

@@ -15,7 +15,6 @@ from exactring.compat.readers.exclusions.carried_exclusions import (
     StoredMatcher,
     digest_tokens,
     hash_column_keys,
-    list_number_spellings,
 )
 from exactring.compat.readers.exclusions.date_spellings import list_date_spellings
 from exactring.compat.readers.fitting.prepare_input import PrepareInput
@@ -39,6 +38,7 @@ from exactring.ingest.fit.vocabularies.key_counts import (
 )
 from exactring.ingest.fit.vocabularies.stored import list_leading_lines, refuse_respelling
 from exactring.ingest.fit.vocabularies.vocabulary import Vocabularies
+from exactring.ingest.keys.key_folding import list_number_spellings
 from exactring.ingest.keys.key_hashes import hash_keys
 from exactring.ingest.options import normalize_name
 from exactring.ingest.scan.parsed_rows import ParsedRows
