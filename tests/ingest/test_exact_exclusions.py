@@ -6,8 +6,8 @@ import pyarrow as pa
 import pytest
 
 from exactring.compat.dispatch import prepare_dataset
+from exactring.compat.exclusions import find_dropped_column
 from exactring.datasets.stored_exclusions import (
-    find_dropped_column,
     read_bundle_exclusions,
     read_dataset_exclusions,
 )
@@ -24,6 +24,11 @@ from tests.support.exclusions import (
 from tests.support.ingest.exact_exclusions import LONG_KEYS, format_table, select_rows
 
 COMMA = Dialect(decimal_mark=",")
+
+
+def find_column_dropped_by(dataset, bundle):
+    parent = read_bundle_exclusions(bundle), bundle / "preprocessing"
+    return find_dropped_column(*parent, read_dataset_exclusions(dataset), dataset)
 
 
 def test_unhashed_exclusions_do_not_change_the_records_of_a_job(preparer):
@@ -183,8 +188,7 @@ def test_lifting_one_value_does_not_permit_dropping_another(preparer):
         (dataset, "id", None),
     ):
         select_rows(preparer, cells, preprocessing=parent, lifted_exclusions=[lifted])
-        child = read_dataset_exclusions(preparer.output)
-        assert find_dropped_column(read_bundle_exclusions(bundle), child) == expected
+        assert find_column_dropped_by(preparer.output, bundle) == expected
 
 
 @pytest.mark.parametrize(
@@ -363,7 +367,7 @@ def test_dataset_that_lost_its_carried_exclusions_is_refused(preparer):
     )
     assert select_rows(preparer, cells, preprocessing=preparer.output) == [1]
     (preparer.output / "exclusions.json").unlink()
-    with pytest.raises(InputError, match="is incomplete"):
+    with pytest.raises(InputError, match=r"exclusions\.json is missing"):
         select_rows(preparer, cells, preprocessing=preparer.output)
 
 
@@ -392,10 +396,9 @@ def test_lifting_does_not_permit_dropping_a_later_exclusion(preparer, lifted, va
     select_rows(preparer, cells := ["L5", "L9", "L3"], exclude_values("id", "L5"), keys=["id"])
     select_rows(preparer, cells, preprocessing=preparer.output, lifted_exclusions=[lifted])
     bundle = write_bundle_preprocessing(preparer.output, f'column = "id"\nvalues = ["{value}"]')
-    parent = read_bundle_exclusions(bundle)
-    assert find_dropped_column(parent, read_dataset_exclusions(preparer.output)) == "id"
+    assert find_column_dropped_by(preparer.output, bundle) == "id"
     select_rows(preparer, cells, preprocessing=bundle, lifted_exclusions=[lifted])
-    assert find_dropped_column(parent, read_dataset_exclusions(preparer.output)) is None
+    assert find_column_dropped_by(preparer.output, bundle) is None
 
 
 @pytest.mark.parametrize(

@@ -22,7 +22,7 @@ from tests.support.tables import format_csv
 pytestmark = pytest.mark.usefixtures("use_small_buffers")
 
 KEY_FORMATS = "{}", "{}.0", "{}.0000000000", "+{}", "{:,}", "{:,}.00", "{:020}", '="{}"'
-DATE_FORMATS = "%Y-%m-%d", "%d/%m/%Y", "%m/%d/%Y", "%d.%m.%Y", "%d %b %Y", "%Y-%m-%dT09:30:00Z"
+DATE_FORMATS = "%Y-%m-%d", "%d/%m/%Y", "%m/%d/%Y", "%d.%m.%Y", "%d %b %Y", "%Y-%m-%dT00:00:00Z"
 SWAPPED_MARKS = str.maketrans(".,", ",.")
 
 
@@ -192,7 +192,7 @@ def test_changing_an_excluded_row_changes_nothing(preparer, seed):
     for _ in range(3):
         paths = write_files(preparer, generator, columns)
         result = preparer.prepare_inputs(paths, keys=["borrower"], categorical=["tier"], **options)
-        notation = json.loads((preparer.output / "notation.json").read_text())
+        notation = json.loads((preparer.output / "schema.json").read_text())
         outcomes.append((result.dataset_hash, notation))
         for row in rows:
             for name in sorted(columns.keys() - {selecting_name}):
@@ -265,6 +265,7 @@ def test_unchanged_cell_keeps_its_key_and_exclusion_beside_any_other_cells(prepa
             expected = [index for index, item in enumerate(cells) if item == cell]
             assert list_job_excluded(preparer.output, *sections) == expected
         options = {"preprocessing": write_bundle_preprocessing(preparer.output, *sections)}
+        options["allow_unmatched"] = ["id"] * bool(erased)  # the other cells change their shapes
         options["allow_unknown"] = ["age", "id"][: 1 + ("categorical" in roles)]
 
 

@@ -117,10 +117,10 @@ def test_long_excluded_key_is_refused_as_a_float(preparer, reader_version):
     parent, floats = preparer.output, np.array(LONG_KEYS, np.float64)
     for keys in (floats, list(map(repr, floats.tolist()))):
         for options in ({"preprocessing": parent}, {"excluded_filters": filters, "keys": ["id"]}):
-            with pytest.raises(InputError, match="float64 that stands for several integers"):
+            with pytest.raises(InputError, match="each stands for several integers"):
                 preparer.prepare_inputs(build_table(keys), **options)
     preparer.prepare_inputs(build_table([*floats, 7.0]), keys=["id"])
-    with pytest.raises(InputError, match="float64 that stands for several integers"):
+    with pytest.raises(InputError, match="each stands for several integers"):
         list_job_excluded(preparer.output, f'column = "id"\nvalues = [7, {LONG_KEYS[1]}]')
 
 
@@ -129,7 +129,7 @@ def test_key_that_a_job_excluded_is_refused_as_a_float32(preparer):
     bundle = write_bundle_preprocessing(preparer.output, f'column = "id"\nvalues = [{keys[0]}]')
     result = preparer.prepare_inputs(build_table(np.float64(keys)), preprocessing=bundle)
     assert list_excluded(result) == [0]
-    with pytest.raises(InputError, match="float32 that stands for several integers"):
+    with pytest.raises(InputError, match="each stands for several integers"):
         preparer.prepare_inputs(build_table(np.float32(keys)), preprocessing=bundle)
 
 

@@ -121,7 +121,9 @@ def test_job_is_refused_if_its_value_occurs_only_in_another_spelling(preparer):
     path.write_text(f"{start}values = [7]")
     job, _ = load_job(path, keep_distinct=distinct.append)
     assert [item.start for item in job.exclusions] == [1, 5]
-    assert distinct == [digest_tokens("loan", "distinct", build_text_array(["007"]))]
+    assert [item for item in distinct if item.kind == "distinct"] == [
+        digest_tokens("loan", "distinct", build_text_array(["007"]))
+    ]
 
 
 def test_key_that_is_its_folded_form_has_one_digest(preparer):

@@ -1,4 +1,4 @@
-"""Open bugs of exclusions that carry over. Each test asserts the correct behaviour."""
+"""Spellings that no rule lists give the right exclusions or a refusal."""
 
 import contextlib
 
@@ -14,7 +14,6 @@ from tests.support.ingest.range_ends import count_excluded
 from tests.support.ingest.respelled_keys import prepare_released_exclusion
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an exact number has the same text")
 @pytest.mark.parametrize(
     ("keys", "rounded_key"),
     [
@@ -29,13 +28,12 @@ def test_single_rounded_key_beside_intact_keys_is_excluded_or_refused(preparer, 
         assert select_rows(preparer, [rounded_key, keys[1]], preprocessing=preparer.output) == [0]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only usual layouts are tried")
-def test_released_key_of_a_rare_layout_is_excluded_without_its_separators(preparer):
+def test_released_key_of_a_rare_layout_is_refused_without_its_separators(preparer):
     prepare_released_exclusion(preparer, ["123/456/7890", "A"])
-    assert select_rows(preparer, ["1234567890", "A"], preprocessing=preparer.output) == [0]
+    with pytest.raises(InputError, match=r"'1234567890'.*--allow-unmatched id"):
+        select_rows(preparer, ["1234567890", "A"], preprocessing=preparer.output)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its digest shows no time or order")
 @pytest.mark.parametrize(
     ("cells", "later_cells"),
     [
@@ -50,7 +48,6 @@ def test_released_time_or_unordered_date_is_excluded_or_refused(preparer, cells,
         assert select_rows(preparer, later_cells, preprocessing=preparer.output) == [0]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="round amounts have the same texts")
 @pytest.mark.parametrize("pattern", ["{:.5E}", "{:.1f}"])
 def test_rounded_keys_that_a_tool_rewrote_are_excluded_or_refused(preparer, pattern):
     keys = range(123456789012, 900000000000, 19191919191)
@@ -60,17 +57,16 @@ def test_rounded_keys_that_a_tool_rewrote_are_excluded_or_refused(preparer, patt
         assert select_rows(preparer, cells, preprocessing=preparer.output) == [0]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no record shows only whole days")
 @pytest.mark.parametrize(("reader_version", "other_cells"), [(3, []), (4, ["2020-01-01 10:30"])])
-def test_day_is_excluded_as_a_local_midnight_without_a_record_of_days(
+def test_day_is_refused_as_a_local_midnight_without_a_record_of_days(
     preparer, reader_version, other_cells
 ):
     options = {"keys": ["id"], "dialect": Dialect(reader_version=reader_version)}
     select_rows(preparer, [*DAYS, *other_cells], exclude_values("id", DAYS[1]), **options)
-    assert select_rows(preparer, MIDNIGHTS, preprocessing=preparer.output) == [1]
+    with pytest.raises(InputError, match="either in UTC or in the cell's time zone"):
+        select_rows(preparer, MIDNIGHTS, preprocessing=preparer.output)
 
 
-@pytest.mark.xfail(strict=True, raises=InputError, reason="it may be a date or a rounded key")
 @pytest.mark.parametrize(
     "cells", [["202003", "20200301"], ["201103", "28-03-11", "A", "B"], ["L1", "1.5E25", "A", "B"]]
 )
@@ -80,7 +76,6 @@ def test_code_that_resembles_a_respelled_key_is_accepted(preparer, cells):
     assert select_rows(preparer, cells, preprocessing=preparer.output) == [0]
 
 
-@pytest.mark.xfail(strict=True, raises=InputError, reason="the key file lacks the excluded rows")
 def test_range_of_a_job_accepts_a_key_that_was_excluded_by_index(preparer):
     cells = ["L100", "L15", "A", "B"]
     select_rows(preparer, cells, keys=["id"], excluded_rows=[(1, 2)])
@@ -89,16 +84,17 @@ def test_range_of_a_job_accepts_a_key_that_was_excluded_by_index(preparer):
     assert select_rows(preparer, cells, preprocessing=bundle) == [0, 1]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it carries over as an instant")
-def test_excluded_local_midnight_selects_its_later_plain_day(preparer):
+def test_excluded_local_midnight_refuses_its_later_plain_day(preparer):
     select_rows(preparer, MIDNIGHTS, exclude_values("id", MIDNIGHTS[1]), keys=["id"])
-    assert select_rows(preparer, DAYS, preprocessing=preparer.output) == [1]
+    with pytest.raises(InputError, match="--allow-unmatched id"):
+        select_rows(preparer, DAYS, preprocessing=preparer.output)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the column now counts as amounts")
 def test_range_checks_its_ends_after_an_input_of_distant_float32_keys(preparer):
     keys, bounds = np.arange(123456000, 123456400), exclude_range("k", "123456098", "123456206")
     expected = count_excluded(preparer, keys, keys=["k"], excluded_filters=[bounds])
-    count_excluded(preparer, np.float32(keys + 10000), preprocessing=preparer.output)
+    count_excluded(
+        preparer, np.float32(keys + 10000), preprocessing=preparer.output, allow_unmatched=["k"]
+    )
     with contextlib.suppress(InputError):
         assert count_excluded(preparer, np.float32(keys), preprocessing=preparer.output) == expected
