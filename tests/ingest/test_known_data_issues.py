@@ -63,7 +63,6 @@ def test_exponent_is_accepted_beside_integers(preparer):
     assert len(result.manifest.preprocessing.numeric_columns) == 1
 
 
-@expect_failure("a variant of an excluded key stays only if one file has both spellings")
 def test_split_between_a_key_and_its_variant_keeps_the_dataset_hash(preparer):
     table = pa.table({"id": ["x", "Ab7", "ab7", "y"], "age": range(4), "default": [0, 1, 0, 1]})
     options = {"keys": ["id"], "excluded_filters": [exclude_values("id", "Ab7")]}
@@ -90,13 +89,15 @@ def test_job_reports_an_empty_value_that_selects_no_record(preparer, caplog, rea
     assert "empty value, which matches no record" in caplog.text
 
 
-@expect_failure("without --key, an identifier that is a global --missing-value is missing")
-def test_range_selects_an_undeclared_key_that_is_a_missing_value(preparer):
+def test_range_refuses_an_undeclared_key_that_is_a_missing_value(preparer):
     options, bounds = (
         {"ignore": ["id"], "missing_values": ["999"]},
         exclude_range("id", "998", "1000"),
     )
-    assert select_rows(preparer, range(997, 1003), bounds, **options) == [1, 2, 3]
+    with pytest.raises(InputError, match="'999', which is a --missing-value of all columns"):
+        select_rows(preparer, range(997, 1003), bounds, **options)
+    value = exclude_values("id", "999")
+    assert select_rows(preparer, range(997, 1003), bounds, value, **options) == [1, 2, 3]
 
 
 def test_zero_fraction_of_a_comma_separated_file_is_its_integer(preparer):

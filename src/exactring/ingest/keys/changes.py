@@ -200,7 +200,7 @@ class KeyComparison:
             elif self._is_regular and self._has_identifiers:
                 is_foreign = OPAQUE_PATTERN in patterns or not self.has_earlier_keys(evidence)
                 is_changed = self._is_unaccounted or (is_foreign and share > _MAX_CHANCE_SHARE)
-            elif not self._has_identifiers and self._has_fewer_records():
+            elif not (self._has_identifiers or self._is_regular) and self._has_fewer_records():
                 is_unusual = is_changed = True  # an excluded category may have been renamed
             else:
                 is_changed = (self._is_unaccounted and self.lost_share > 0) or (

@@ -141,7 +141,7 @@ def _list_value_candidates(column: ColumnPlan, keys: ColumnKeys) -> Iterator[_Ca
 
 def _match_in_utc(column: ColumnPlan, keys: ColumnKeys) -> KeyMatches:
     candidates = [*_list_value_candidates(column, keys)] if column.carried or column.given else []
-    misordered, problems = {}, []
+    misordered, problems, given_rows = {}, [], [_NO_INDICES]
     for index, item in enumerate(column.ranges):
         match, name = match_range(item, keys, column.global_codes), describe_range(item)
         indices = np.flatnonzero(match.is_inside | match.is_variant)
@@ -150,6 +150,8 @@ def _match_in_utc(column: ColumnPlan, keys: ColumnKeys) -> KeyMatches:
             _Candidates(name, not is_undecided, indices, rows, match.is_inside[indices])
         )
         problems += match.problems
+        if is_undecided and has_own_spelling(item, keys.keys.filter(match.is_inside)):
+            given_rows.append(rows[:1])
         if match.is_misordered.any():
             misordered[item] = match.is_misordered
     if column.has_given_dates:
@@ -165,7 +167,7 @@ def _match_in_utc(column: ColumnPlan, keys: ColumnKeys) -> KeyMatches:
     for part in candidates:
         is_exact[part.key_indices[part.is_exact]] = True
     selected = {part.name: np.zeros_like(is_exact) for part in candidates}
-    carried_rows, given_rows, variants = _NO_INDICES, [_NO_INDICES], [(_NO_INDICES, _NO_INDICES)]
+    carried_rows, variants = _NO_INDICES, [(_NO_INDICES, _NO_INDICES)]
     for part in sorted(candidates, key=lambda part: not part.is_decided):
         indices, rows, is_variant = part.key_indices, part.rows, ~is_exact[part.key_indices]
         was_kept, is_kept = np.zeros((2, len(rows)), np.bool_)
@@ -179,7 +181,9 @@ def _match_in_utc(column: ColumnPlan, keys: ColumnKeys) -> KeyMatches:
         selected[part.name][indices[~is_kept]] = is_distinct[indices[is_kept]] = True
         if not part.is_decided:
             is_open = is_variant & ~was_kept & ~is_decided[indices]
-            given_rows.append(rows[part.is_exact | (is_decided[indices] & is_variant)])
+            given_rows.append(
+                rows[(rows >= 0) & (part.is_exact | (is_decided[indices] & is_variant))]
+            )
             variants.append((indices[is_open], rows[is_open]))
             continue
         is_decided[indices[~is_kept]] = True

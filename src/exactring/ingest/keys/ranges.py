@@ -144,9 +144,22 @@ def match_range(item: StoredExclusion, keys: ColumnKeys, global_codes: Sequence[
 
 def digest_layouts(item: StoredExclusion, keys: pa.Array) -> Rows:
     """Return for each variant the digest of all with its case, separators and padding."""
+    prefix = f"{describe_range(item)}\t"
+    return digest_texts(item.column, pc.utf8_replace_slice(_format_layouts(keys), 0, 0, prefix))
+
+
+def has_own_spelling(item: StoredExclusion, keys: pa.Array) -> bool:
+    """Return whether one of keys, which are inside the range, is written like its ends."""
+    layouts = _format_layouts(build_text_array(_list_ends(item).values()))
+    if get_range_kind(item) != "text" or not match_pattern(layouts, "9").all():
+        return len(keys) > 0
+    return bool(pc.is_in(_format_layouts(keys), layouts).true_count)
+
+
+def _format_layouts(keys: pa.Array) -> pa.Array:
     for pattern, symbol in (r"\p{Ll}+", "a"), (r"\p{Lu}+", "A"), (r"[1-9]\d*", "9"):
         keys = pc.replace_substring_regex(keys, pattern, symbol)
-    return digest_texts(item.column, pc.utf8_replace_slice(keys, 0, 0, f"{describe_range(item)}\t"))
+    return keys
 
 
 def digest_order_mark(item: StoredExclusion) -> Rows:
