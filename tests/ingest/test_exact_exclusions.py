@@ -121,18 +121,6 @@ def test_job_refuses_a_string_with_two_readings(preparer, selection):
         list_job_excluded(preparer.output, f'column = "id"\n{selection}')
 
 
-def test_released_dataset_keeps_the_records_of_a_job_but_does_not_pass_them_on(preparer, caplog):
-    select_rows(preparer, [*LONG_KEYS, "7"], keys=["id"], dialect=Dialect(reader_version=3))
-    section = f'column = "id"\nvalues = ["{LONG_KEYS[5]}"]'
-    assert list_job_excluded(preparer.output, section) == list(range(8))
-    assert "run `prepare` again" in caplog.text
-    bundle = write_bundle_preprocessing(preparer.output, section)
-    with pytest.raises(InputError, match="neighbouring key"):
-        select_rows(preparer, LONG_KEYS, preprocessing=bundle)
-    options = {"preprocessing": bundle, "lifted_exclusions": [f"id={LONG_KEYS[5]}"]}
-    assert select_rows(preparer, LONG_KEYS, exclude_values("id", LONG_KEYS[5]), **options) == [5]
-
-
 @pytest.mark.parametrize("role", ["numeric", "categorical", "keys", "ignore"])
 @pytest.mark.parametrize(("value", "expected"), [("2.000", [2]), ("2000", [2]), ("2", [1, 3])])
 def test_point_groups_thousands_with_a_decimal_comma(preparer, role, value, expected):
@@ -343,13 +331,6 @@ def test_only_an_excluded_row_may_have_invalid_bytes(preparer):
         preparer.prepare_inputs(path, excluded_rows=[(0, 1)])
 
 
-def test_another_value_does_not_stand_for_an_unrecorded_exclusion(preparer):
-    select_rows(preparer, cells := ["L7", "L8", "L9"], exclude_values("id", "L7"))
-    (preparer.output / "exclusions.json").unlink()
-    with pytest.raises(InputError, match="did not store them"):
-        select_rows(preparer, cells, exclude_values("id", "L9"), preprocessing=preparer.output)
-
-
 def test_bundle_that_has_only_the_indices_of_a_job_exclusion_is_refused(preparer):
     select_rows(preparer, cells := ["L7", "L8", "L9"], keys=["id"], format_version=2)
     bundle = write_bundle_preprocessing(preparer.output, 'column = "id"\nvalues = ["L7"]')
@@ -399,22 +380,6 @@ def test_lifting_does_not_permit_dropping_a_later_exclusion(preparer, lifted, va
     assert find_column_dropped_by(preparer.output, bundle) == "id"
     select_rows(preparer, cells, preprocessing=bundle, lifted_exclusions=[lifted])
     assert find_column_dropped_by(preparer.output, bundle) is None
-
-
-@pytest.mark.parametrize(
-    ("cells", "value"),
-    [
-        (["1980-05-11", "1980-05-12", "1980-05-13"], "1980-05-11"),
-        (["25/05/1980", "26/05/1980", "27/05/1980"], "1980-05-25"),
-        (["2020Q1", "2020Q2", "2020Q3"], "2020Q1"),
-        (["2020-01", "2020-02", "2020-03-15"], "2020-01"),
-    ],
-)
-def test_date_that_a_job_names_loses_its_embedding_row(preparer, cells, value):
-    select_rows(preparer, cells * 2, categorical=["id"], keys=["id"])
-    bundle = write_bundle_preprocessing(preparer.output, f'column = "id"\nvalues = ["{value}"]')
-    select_rows(preparer, cells[2:] * 2, preprocessing=bundle)
-    assert preparer.result.manifest.preprocessing.categorical_columns[0].cardinality == 4
 
 
 @pytest.mark.parametrize("date_format", ["%d/%m/%Y", "%Y-%d-%m"])

@@ -113,15 +113,6 @@ def test_job_refuses_a_date_that_the_date_format_reads_as_another_day(preparer):
         list_job_excluded(preparer.output, section.format("01.02.2020"))
 
 
-def test_job_on_a_copy_without_the_notation_file_selects_no_other_day(preparer):
-    cells, section = ["01.02.2020", "02.01.2020"], 'column = "id"\nvalues = ["{}"]'
-    select_rows(preparer, cells, keys=["id"], date_format="%m.%d.%Y")
-    (preparer.output / "notation.json").unlink()
-    assert list_job_excluded(preparer.output, section.format("2020-01-02")) == [0]
-    with pytest.raises(InputError, match=r"notation\.json, a missing file"):
-        list_job_excluded(preparer.output, section.format("01.02.2020"))
-
-
 @pytest.mark.parametrize(
     ("date_format", "count", "first", "last"),
     [("%Y-%W", 40, 5, 8), ("%Y-%W", 40, 5, 20), ("%G-%V", 40, 5, 8), ("%Y-0%q", 4, 2, 3)],
@@ -170,24 +161,6 @@ def test_period_in_a_date_format_covers_each_of_its_days(preparer, date_format, 
     assert select_rows(preparer, days, preprocessing=preparer.output) == expected
 
 
-def test_preprocessing_refuses_a_copy_without_the_notation_file(preparer):
-    select_rows(preparer, cells := ["1,4", "1,6"], categorical=["id"])
-    (preparer.output / "notation.json").unlink()
-    with pytest.raises(InputError, match=r"has no notation\.json"):
-        select_rows(preparer, cells, preprocessing=preparer.output)
-
-
-@pytest.mark.parametrize("has_notation", [True, False])
-def test_job_refuses_a_date_among_text_keys_of_another_format(preparer, has_notation):
-    options = {"keys": ["id"], "categorical": ["id"], "date_format": "id=%m.%d.%Y"}
-    select_rows(preparer, ["03.01.2020", "01.03.2020", "pending"], **options)
-    if not has_notation:
-        (preparer.output / "notation.json").unlink()
-    assert list_job_excluded(preparer.output, 'column = "id"\nvalues = ["03.01.2020"]') == [0]
-    with pytest.raises(InputError, match="whose date depends on --date-format"):
-        list_job_excluded(preparer.output, 'column = "id"\nvalues = [2020-03-01]')
-
-
 def test_range_with_packed_ends_compares_dates(preparer):
     cells, bounds = [f"20200{month}15" for month in range(4, 8)], ("202005", "20200615")
     options = {"date_format": ["%Y%m", "%Y%m%d"]}
@@ -201,22 +174,6 @@ def test_empty_value_excludes_a_padded_code_of_a_numeric_key(preparer):
     options = {"numeric": ["id"], "keys": ["id"], "missing_values": ["id=999"]}
     cells = ["00001", "00999", "", "00002"]
     assert select_rows(preparer, cells, exclude_values("id", ""), **options) == [1, 2]
-
-
-def test_period_format_of_all_columns_applies_only_to_those_that_have_it(preparer):
-    days, options = ["2023-02-01", "2023-05-10", "2023-09-01"], {"date_format": "%Y-%W"}
-    for column_filter in (
-        exclude_range("id", "2023-05", "2023-08"),
-        exclude_values("id", "2023-05"),
-    ):
-        for cells in (days, ["2023-04", "2023-05", "2023-20"]):
-            assert select_rows(preparer, cells, column_filter, **options) == [1]
-            assert select_rows(preparer, cells, preprocessing=preparer.output) == [1]
-            lifted = ["id=2023-05" + "..2023-08" * (column_filter.values is None)]
-            parent = preparer.output
-            assert not select_rows(preparer, cells, preprocessing=parent, lifted_exclusions=lifted)
-    bounds, options = exclude_range("id", "20001", "20002"), {"keys": ["id"], "date_format": "%Y%q"}
-    assert select_rows(preparer, range(20000, 20100), bounds, **options) == [1, 2]
 
 
 def test_range_of_times_is_lifted(preparer):

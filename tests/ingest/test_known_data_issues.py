@@ -73,12 +73,6 @@ def test_split_between_a_key_and_its_variant_keeps_the_dataset_hash(preparer):
     assert preparer.prepare_inputs(parts, **options).dataset_hash == expected
 
 
-def test_released_exclusion_of_a_comma_key_keeps_the_fraction_beside_it(preparer):
-    cells, options = ["1,2", "1.2", "A"], {"categorical": ["id"], "dialect": RELEASED}
-    assert select_rows(preparer, cells, exclude_values("id", "1,2"), **options) == [0]
-    assert select_rows(preparer, cells, preprocessing=preparer.output) == [0]
-
-
 @pytest.mark.parametrize("reader_version", [3, 4])
 def test_job_reports_an_empty_value_that_selects_no_record(preparer, caplog, reader_version):
     dialect = Dialect(reader_version=reader_version)

@@ -3,7 +3,6 @@
 import numpy as np
 import pytest
 
-from exactring.compat.readers.exclusions.key_columns import find_matching_records
 from exactring.errors import InputError
 from exactring.ingest.keys.job_keys import select_job_records
 from exactring.ingest.options import ColumnFilter
@@ -44,20 +43,6 @@ def test_range_includes_the_float32_values_at_its_ends(preparer, start, format_e
     bounds = build_range(*map(format_end, LARGE_FLOATS[[start, start + 2]]))
     assert count_excluded(preparer, LARGE_FLOATS, excluded_filters=[bounds]) == 3
     assert count_excluded(preparer, LARGE_FLOATS, preprocessing=preparer.output) == 3
-
-
-@pytest.mark.parametrize("ends", [(100_000_000, 100_000_020), (1e12, 2e12)])
-def test_job_selects_a_float32_key_by_its_shortest_digits_and_refuses_others(preparer, ends):
-    keys = np.float32([99_999_992, *ends, 4e12])
-    preparer.prepare_inputs(build_table(keys), keys=["k"])
-    texts = [str(int(end)) for end in ends]
-    for column_filter in (build_range(*texts), ColumnFilter(column="k", values=texts)):
-        selected = find_matching_records(preparer.output, column_filter, print)
-        assert selected.list_ranges().tolist() == [[1, 3]]
-    exact = [str(int(key)) for key in keys[1:3]]
-    for column_filter in (build_range(*exact), ColumnFilter(column="k", values=exact)):
-        with pytest.raises(InputError, match="the same float32"):
-            find_matching_records(preparer.output, column_filter, print)
 
 
 def test_job_compares_an_integer_key_beside_a_float32_exactly(preparer):

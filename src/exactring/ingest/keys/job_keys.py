@@ -4,6 +4,7 @@ Only what the dataset hash covers decides which records they select. The other f
 cause a refusal, and decide what is reported.
 """
 
+import itertools
 import logging
 import re
 from collections.abc import Iterator, Sequence
@@ -45,6 +46,7 @@ from exactring.ingest.keys.matching import (
 )
 from exactring.ingest.keys.ranges import list_order_marks
 from exactring.ingest.keys.selected_records import SelectedRecords
+from exactring.ingest.keys.shapes import match_float_cells
 from exactring.ingest.options import ColumnFilter, normalize_name
 from exactring.ingest.sources.chunk import Column, Mask
 from exactring.ingest.values.dates import list_date_formats
@@ -71,6 +73,7 @@ class _PartMatches(NamedTuple):
     variant_keys: pa.Array
     has_missing_keys: bool
     misordered_ranges: frozenset[str]
+    rounded_keys: list[str]  # examples
 
 
 class JobSelection(NamedTuple):
@@ -100,7 +103,7 @@ def select_job_records(directory: Path, column_filter: ColumnFilter) -> JobSelec
     for first_index, part in _match_parts(directory, manifest, column, has_dates):
         records.add_mask(first_index, part.is_selected)
         parts.append(part[1:])
-    matched_rows, variant_rows, variant_keys, has_missing_keys, misordered = zip(
+    matched_rows, variant_rows, variant_keys, has_missing_keys, misordered, rounded = zip(
         *parts, strict=True
     )
     matched, variants = np.concatenate(matched_rows), pa.concat_arrays(variant_keys)
@@ -120,7 +123,13 @@ def select_job_records(directory: Path, column_filter: ColumnFilter) -> JobSelec
     if is_missed.any():
         with open_temporary_table(directory, stored.get_column(name).table_hash) as table:
             is_missed[value_indices[find_rows(table, rows)[1]]] = False
-        messages += [given.describe_misses(is_missed)] * bool(is_missed.any())
+    if is_missed.any():
+        messages.append(given.describe_misses(is_missed))
+        for key in itertools.chain(*rounded):
+            raise InputError(
+                f"{messages[-1]}. The dataset has keys like {key!r} of which each stands for "
+                "several integers; export them as integers or text"
+            )
     if given.excludes_missing and not (any(has_missing_keys) or items[0] in stored.items):
         messages.append(f"{start} has an empty value, which matches no record")
     for message in messages:
@@ -169,8 +178,8 @@ def _read_job_filter(
     manifest: Manifest, column_filter: ColumnFilter
 ) -> tuple[GivenExclusions, ValueRows, list[StoredExclusion]]:
     name, preprocessing = normalize_name(column_filter.column), manifest.preprocessing
-    kind = _KINDS[_get_key_type(manifest, name)]
-    reading = ValueReading(name, kind, preprocessing.rules, FixedNotation(kind))
+    kind = _KINDS[key_type := _get_key_type(manifest, name)]
+    reading = ValueReading(name, kind, preprocessing.rules, FixedNotation(kind), key_type == "day")
     given = read_filters(reading, [column_filter])
     values = given.digest_values(any(x.name == name for x in preprocessing.categorical_columns))
     items = given.ranges + [StoredExclusion(column=name, kind="missing")] * given.excludes_missing
@@ -248,7 +257,7 @@ def _match_part(
 ) -> _PartMatches:
     """A job selects no variant, and no record that `prepare` excluded, whose key is missing."""
     masks, rows, variant_rows, variant_keys, has_missing_keys = [], [], [], [], False
-    misordered = frozenset[str]()
+    misordered, rounded_keys = frozenset[str](), []
     for first_index, lines in key_file.iterate_keys(start, start + _PART_RECORD_COUNT):
         keys = parse_key_lines(lines, has_dates)
         matches = match_keys(column, keys)
@@ -263,6 +272,8 @@ def _match_part(
             is_selected &= ~excluded.build_mask(first_index, first_index + len(lines))
             has_missing_keys |= bool((matches.selected[MISSING][keys.codes] & is_selected).any())
         masks.append(is_selected)
+        is_float, is_inexact = match_float_cells(keys.keys)
+        rounded_keys += keys.keys.filter(is_float & is_inexact)[:1].to_pylist()
         misordered |= matches.misordered_ranges
         rows.append(matches.given_rows)
         variant_rows.append(matches.variants.rows)
@@ -274,6 +285,7 @@ def _match_part(
         pa.concat_arrays(variant_keys),
         has_missing_keys,
         misordered,
+        rounded_keys,
     )
 
 

@@ -27,6 +27,7 @@ from exactring.ingest.keys.ranges import (
     describe_range,
     digest_layouts,
     digest_order_mark,
+    has_own_spelling,
     match_range,
 )
 from exactring.ingest.sources.chunk import Mask, convert_to_mask

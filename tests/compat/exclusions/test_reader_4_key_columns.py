@@ -1,4 +1,4 @@
-"""A key file is matched in blocks on several threads, with the result of one sequential scan."""
+"""Where the frozen reader 4 differs from reader 5: key columns."""
 
 import numpy as np
 import pyarrow as pa
@@ -22,7 +22,11 @@ def select_records(dataset, **settings):
 @pytest.fixture
 def dataset(tmp_path):
     table = pa.table({"id": KEYS, "amount": range(500), "default": [0, 1] * 250})
-    api.prepare(table, tmp_path / "dataset", label=PrepareOptions(label="default", keys=["id"]))
+    api.prepare(
+        table,
+        tmp_path / "dataset",
+        label=PrepareOptions(label="default", keys=["id"], format_version=3),
+    )
     return tmp_path / "dataset"
 
 

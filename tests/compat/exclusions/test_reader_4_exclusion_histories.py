@@ -1,4 +1,4 @@
-"""An exclusion selects the same records in three weekly exports with different spellings."""
+"""Where the frozen reader 4 differs from reader 5: exclusion histories."""
 
 import pytest
 

@@ -1,4 +1,4 @@
-"""A date that reader version 3 excluded as a text stays excluded in another spelling."""
+"""Where the frozen reader 4 differs from reader 5: released dates."""
 
 import pandas as pd
 import pytest

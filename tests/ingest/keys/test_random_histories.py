@@ -1,0 +1,24 @@
+"""Three exports in random spellings give the reference's records, or a refusal that says why."""
+
+import pytest
+
+from exactring.errors import InputError
+from exactring.ingest.options import Dialect
+from tests.support.exclusion_histories import draw_history, run_first_week, run_later_week
+
+
+@pytest.mark.parametrize("family", ["code", "integer"])
+@pytest.mark.parametrize("seed", range(30))
+def test_exclusion_selects_the_same_records_every_week(preparer, family, seed):
+    history, reader_version = draw_history(seed, family), (5, 5, 5, 4, 3)[seed % 5]
+    dialect = Dialect(reader_version=reader_version)
+    excluded, parent = run_first_week(preparer, history, dialect=dialect)
+    assert excluded == history.weeks[0].expected
+    for week in history.weeks[1:]:
+        try:
+            excluded, parent = run_later_week(preparer, history, week, parent)
+        except InputError as error:
+            is_converted = reader_version < 5 and "stored no sample of its keys" in str(error)
+            assert is_converted or family == "integer", error  # their other keys change kinds
+            return
+        assert excluded == week.expected
