@@ -32,6 +32,7 @@ Three details came from working through the crash points.
 
 - **Order.** Always writing copy 0 first loses the record if copy 1 is already damaged and the write tears. The outdated copy goes first.
 - **Space.** Both copies are extended before either is overwritten. Otherwise a full disk leaves a value that only one copy has room for.
+  The first version extended each copy by its reserve at once. A real conversion on a full tmpfs then failed: the reserve of copy 0 took the block that copy 1 needed.
 - **Readers** take no lock, so a paused writer cannot block them. A slow reader can see both copies torn by one update, so it reads again under the lock before it calls the record absent.
 
 `generation` is written at the start of every generation, while all machines wait. It only fences paused workers, and none survives a power loss.

@@ -10,6 +10,7 @@ from pathlib import Path
 
 import pytest
 
+from exactring.storage.directories import mirrored_file
 from exactring.storage.directories.mirrored_file import RESERVED_BYTE_COUNT, MirroredFile
 from tests.support.backups import flip_bit
 from tests.support.crashes import crash_at_operation
@@ -106,6 +107,17 @@ def test_update_needs_no_free_space(file):
             store_number(file, 2, 3 * RESERVED_BYTE_COUNT)
     assert has_equal_copies(file) and read_number(file) == 1
     assert [path.stat().st_ino for path in file.paths] == inodes
+
+
+def test_reserve_of_one_copy_leaves_the_last_block_to_the_other(tmp_path, monkeypatch):
+    def reserve_space(path, byte_count, reserve=mirrored_file._reserve_space):
+        used_byte_count = sum(item.stat().st_size for item in tmp_path.iterdir() if item != path)
+        with limit_file_size(8192 - used_byte_count):
+            return reserve(path, byte_count)
+
+    monkeypatch.setattr(mirrored_file, "_reserve_space", reserve_space)
+    store_number(file := MirroredFile(tmp_path, "value"), 1)
+    assert has_equal_copies(file) and read_number(file) == 1
 
 
 def test_concurrent_updates_are_atomic_for_readers(file):

@@ -83,9 +83,12 @@ class MirroredFile:
 
     def _write_copies(self, paths: tuple[Path, ...], line: bytes, flags: int) -> None:
         """A full disk raises OSError before any copy has changed."""
-        byte_counts = [_reserve_space(path, len(line)) for path in paths]
-        for path, byte_count in zip(paths, byte_counts, strict=True):
-            _overwrite_file(path, line.ljust(byte_count), flags)
+        for path in paths:
+            _reserve_space(path, len(line))
+        for path in paths:
+            with suppress(OSError):
+                _reserve_space(path, len(line) + RESERVED_BYTE_COUNT)
+            _overwrite_file(path, line.ljust(path.stat().st_size), flags)
 
 
 def _choose_copy(copies: list[_Copy]) -> _Copy:
@@ -118,19 +121,13 @@ def _compute_checksum(sequence: int, value: bytes) -> int:
     return zlib.crc32(value, zlib.crc32(b"%d" % sequence))
 
 
-def _reserve_space(path: Path, byte_count: int) -> int:
-    """Extend path to byte_count, and beyond if the disk has room. Return its size."""
+def _reserve_space(path: Path, byte_count: int) -> None:
+    """Create path, and extend it to the blocks that byte_count needs."""
+    block_count = -(-byte_count // _BLOCK_BYTE_COUNT)
     with open_output(path, "ab") as file:
         if file.tell() == 0:
             sync_directory(path.parent)
-    block_count = -(-(byte_count + RESERVED_BYTE_COUNT) // _BLOCK_BYTE_COUNT)
-    try:
-        with open_output(path, "ab") as file:
-            file.write(b" " * (block_count * _BLOCK_BYTE_COUNT - file.tell()))
-    except OSError:
-        if path.stat().st_size < byte_count:
-            raise
-    return path.stat().st_size
+        file.write(b" " * (block_count * _BLOCK_BYTE_COUNT - file.tell()))
 
 
 def _overwrite_file(path: Path, content: bytes, flags: int) -> None:
