@@ -290,3 +290,14 @@ def test_deletions_free_room_for_the_archives_until_the_next_probe(
     set_free_space(world, 25)  # more than three saves and 16 archives
     run_until_step(world, 280)
     assert count_fewest_copies(world, 200) == (3 if is_reserve_large else 6)
+
+
+def test_one_round_frees_space_on_every_disk(monkeypatch):
+    world, hosts = create_world(6, 1000, archive_interval=10), set()
+    run_until_step(world, 120)
+    worker_type = type(next(iter(world.workers.values()))[0])
+    monkeypatch.setattr(worker_type, "_delete_surplus", lambda worker, *_: hosts.add(worker.host))
+    set_free_space(world, 2)
+    restart_coordinator(world)  # it probes all disks at once
+    run_until_step(world, 160)
+    assert hosts == set(world.disks)  # although none has answered

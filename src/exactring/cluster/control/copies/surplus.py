@@ -53,6 +53,7 @@ class SurplusCopies:
         requests: defaultdict[Machine, list[protocol.SurplusCopy]] = defaultdict(list)
         settled_masks: set[tuple[int, ...]] = set()  # without surplus; most archives have the same
         for archive in published.record.archives if low_space else ():
+            low_space.append(low_space.pop(0))  # so that each frees some space in this round
             manifest = published.manifests.get(archive.manifest_hash)
             if manifest and archive not in published.record.spare_saves:
                 masks = tuple(m.listing.get_chunk_mask(archive, manifest) for m in machines)
