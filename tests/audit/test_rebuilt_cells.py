@@ -152,3 +152,25 @@ def test_keys_of_each_type_rebuild_in_the_first_week_and_the_next(tmp_path, key_
         for path in (directory / "dataset").iterdir():
             if path.name not in ("lineage.json", "checksums.json"):
                 assert (directory / "rebuilt" / path.name).read_bytes() == path.read_bytes(), path
+
+
+@pytest.mark.parametrize("has_parent", [False, True])
+@pytest.mark.parametrize(
+    "key_formats",
+    [("{}-03-01", "{}-03-01T00:00:00+01:00"), ("{}", "00{}"), ("00{}", "X{}")],
+)
+def test_files_with_different_spellings_of_a_key_rebuild(tmp_path, key_formats, has_parent):
+    sources, values = [], []
+    for number, key_format in enumerate(key_formats):
+        keys = [key_format.format(1900 + 100 * number + index) for index in range(ROW_COUNT)]
+        rows = build_rows(number).set_column(0, "id", [keys])
+        sources.append(write_rows(tmp_path / f"{number}.csv", rows))
+        values.append(keys[5])
+    fields = {"keys": ["id"]}
+    if has_parent:
+        api.prepare(sources[0], tmp_path / "first", label=build_options(**fields))
+        fields = {"preprocessing": tmp_path / "first"}
+    filters = [exclude_values("id", *values)]
+    bundle = build_bundle(tmp_path, sources, excluded_filters=filters, **fields)
+    result = rebuild_dataset(bundle, sources, tmp_path / "rebuilt")
+    assert (result.manifest.excluded_ranges, result.warnings) == (((5, 6), (45, 46)), [])

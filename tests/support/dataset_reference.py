@@ -1,4 +1,4 @@
-"""Format 4 in plain Python, written from docs/reference/data-formats.md alone."""
+"""Format 4 in plain Python, as docs/reference/data-formats.md specifies it."""
 
 import hashlib
 import json
