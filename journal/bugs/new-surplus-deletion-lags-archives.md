@@ -12,3 +12,25 @@
 its several archives a second use up the reserve of 16 within a round or two. It stands for a job with more than 2,000 archives, or for another program that fills the disks.
 
 **Test.** `test_tight_disk_deletes_surplus_copies_as_fast_as_archives_are_added` in `tests/simulation/test_tight_disks.py` failed before.
+
+## Several archives a second
+
+A later reading found three more causes.
+
+| Cause | Change | Test |
+|---|---|---|
+| The reserve of 16 archives ignored their rate. | It also has as many as the last 12T added. | `test_deletions_free_room_for_the_archives_until_the_next_probe` |
+| Deletions started only while the publisher was idle. | They no longer wait for it. | None of its own |
+| The first machines of a round got all surplus copies, and the others waited for its end. | The order rotates with each archive. | `test_one_round_frees_space_on_every_disk`, which failed before |
+
+Six real machines ran with `--archive-interval 2`. At step 1,000 of 1,400, each tmpfs disk was shrunk to room for 30 more archives. The host was overloaded.
+
+| Code | Step 120 s later | Events of a full disk |
+|---|---|---|
+| d4ffc713 | 1,206; 1,398; finished | 10; 13; 0 |
+| The first change | Finished | 4 |
+| The first two | Finished; 1,390 | 6; 6 |
+| All three, shrunk at step 360 of 520 | Finished | 2 |
+
+Ten more runs, six of new code and four of d4ffc713, reached the script's own timeout without a result, and were not diagnosed.
+So a gain is not established, and disks still run full for a moment. One known cause remains: a non-voter reports its free space only every 12T, so the leader learns late that something else has taken it.
