@@ -5,14 +5,11 @@ plan is a fixed point: the rows that it includes show the kinds and the notation
 """
 
 import contextlib
-import dataclasses
 import functools
 from collections import defaultdict
 from collections.abc import Collection, Iterator, Sequence
 from pathlib import Path
 
-import numpy as np
-import pyarrow as pa
 from msgspec.structs import replace
 
 from exactring.engines.engine import Engine, map_chunks
@@ -31,20 +28,18 @@ from exactring.ingest.plan.kinds import assign_kinds, list_provisional_names
 from exactring.ingest.plan.notation_decisions import NotationDecider, is_read_alike
 from exactring.ingest.plan.notation_evidence import (
     NotationEvidence,
-    gather_notation_evidence,
     list_evidence_names,
 )
-from exactring.ingest.plan.read_plan import PlannedNotation, ReadPlan, SourceNotation, Split
+from exactring.ingest.plan.read_plan import ReadPlan, Split
 from exactring.ingest.plan.sampling import sample_columns
 from exactring.ingest.plan.schema import build_schema
+from exactring.ingest.plan.selection_evidence import gather_selection_evidence
 from exactring.ingest.plan.split_reader import SelectRows, read_included_rows
 from exactring.ingest.plan.splitting import assign_first_indices
 from exactring.ingest.plan.surveys import survey_columns
-from exactring.ingest.values.notation import NumberFormat
 from exactring.ingest.values.number_shapes import INTEGER, UNAMBIGUOUS_MARK
 
 _MAX_NOTATION_REVISION_COUNT = 16
-_ASSUMPTIONS = (".", "month-first"), (",", "day-first")
 
 
 def resolve_plan(
@@ -192,7 +187,9 @@ def _revise_notations(
     splits = [
         (i, x.source_index) for i, x in enumerate(plan.splits) if x.source_index in open_indices
     ]
-    results = engine.map_tasks(_survey_selection, [(plan, i, select_rows) for i, _ in splits])
+    results = engine.map_tasks(
+        gather_selection_evidence, [(plan, i, select_rows) for i, _ in splits]
+    )
     for (_, source_index), selecting in zip(splits, results, strict=True):
         decider.add_evidence(source_index, selecting)
     plan = replace(
@@ -214,34 +211,6 @@ def _list_hidden_names(source: ReadEvidence, total: NotationEvidence) -> frozens
     settled = INTEGER | UNAMBIGUOUS_MARK
     ambiguous = {name for name, flags in total.number_shapes.items() if not flags & settled}
     return (source.converted_fractions - fractions) | (source.converted_integers & ambiguous)
-
-
-def _survey_selection(plan: ReadPlan, index: int, select_rows: SelectRows) -> NotationEvidence:
-    """Return the evidence of the rows that only one notation excludes, then of selecting cells."""
-    evidence, selecting, names = NotationEvidence(), NotationEvidence(), sorted(plan.roles.compared)
-    assumed = [
-        SourceNotation(
-            number_format=NumberFormat(mark),
-            decimal_mark=mark,
-            date_orders=dict.fromkeys(names, order),
-        )
-        for mark, order in _ASSUMPTIONS
-    ]
-    for chunk in read_included_rows(plan, index, list_evidence_names(plan), None):
-        first, second = (
-            select_rows(dataclasses.replace(chunk, notation=PlannedNotation(plan, item)))
-            for item in assumed
-        )
-        dependent = chunk.take_rows(np.flatnonzero(first != second))
-        evidence = evidence.add_later(gather_notation_evidence(plan, dependent))
-        for name in names:
-            nulls = pa.nulls(chunk.row_count, pa.string())
-            emptied = chunk.table.drop_columns(name).append_column(name, nulls)
-            is_otherwise_included = select_rows(dataclasses.replace(chunk, table=emptied))
-            rows = np.flatnonzero(~first & is_otherwise_included)
-            cells = dataclasses.replace(chunk, table=chunk.table.select([name]), rows=rows)
-            selecting = selecting.add_later(gather_notation_evidence(plan, cells))
-    return evidence.add_later(selecting)
 
 
 def _is_stale(old: ReadPlan, new: ReadPlan, index: int, evidence: ReadEvidence) -> bool:
