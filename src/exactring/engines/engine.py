@@ -19,6 +19,7 @@ Result = TypeVar("Result")
 
 _PENDING_TASKS_PER_WORKER = 8  # so that one long task leaves no worker idle
 _MAX_SHARED_VALUE_COUNT = 8
+_MAX_BUSY_THREAD_COUNT = 12  # further threads mostly wait for the interpreter lock
 
 
 class Engine:
@@ -96,7 +97,14 @@ class _TaskGroup(NamedTuple):
     is_cancelled: threading.Event
 
     def count_threads_per_task(self) -> int:
-        return max(1, self.pool.worker_count // len(self.unfinished_indices))
+        if (task_count := len(self.unfinished_indices)) == 1:
+            return self.pool.worker_count
+        return max(1, _limit_task_count(self.pool.worker_count) // task_count)
+
+
+def _limit_task_count(worker_count: int) -> int:
+    """A thread that also reads its chunks needs more memory (journal/prepare-graph.md)."""
+    return min(worker_count, max(_MAX_BUSY_THREAD_COUNT, worker_count * 3 // 4))
 
 
 _current_group: ContextVar[_TaskGroup | None] = ContextVar("task_group", default=None)
@@ -110,7 +118,7 @@ class LocalEngine(Engine):
     def __init__(self, worker_count: int | None = None) -> None:
         self._pool, self._shared_values = OrderedPool(worker_count), _SharedValues()
         worker_count = self._pool.worker_count
-        super().__init__(ThreadExecutor(worker_count, "task"), worker_count)
+        super().__init__(ThreadExecutor(_limit_task_count(worker_count), "task"), worker_count)
 
     def close(self) -> None:
         super().close()

@@ -95,7 +95,9 @@ def locate_chunks(plan: ReadPlan, split: Split, loaded: Iterable[Chunk]) -> Iter
     """Complete the results of list_loaders with all that depends on their position."""
     source, notation = plan.sources[split.source_index], plan.get_notation(split.source_index)
     finder, row_count = SummaryFinder(split.summary_state), 0
-    for block_count, chunk in enumerate(loaded, 1):
+    block_count = 0
+    for chunk in loaded:
+        block_count += 1
         if chunk.row_count == 0:
             continue
         summaries = finder.find_summaries(chunk.table, chunk.csv_rows) if chunk.csv_rows else {}
@@ -112,6 +114,7 @@ def locate_chunks(plan: ReadPlan, split: Split, loaded: Iterable[Chunk]) -> Iter
             summaries=summaries,
             cursor=ReadCursor(split.source_index, *counts, finder.encode_state()),
         )
+        del chunk
     source.check_version()
 
 
