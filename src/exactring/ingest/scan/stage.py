@@ -58,7 +58,7 @@ def scan_input(
 ) -> ScannedInput:
     """Raises InputError with all problems of the rows. A revision repeats only what it affects."""
     read_plan, key_plan = draft, plan_keys(draft, options, carried, scratch_directory)
-    uncertain_names: list[str] = []
+    uncertain_names, scans = list[str](), list[Scan]()
     while True:
         plan = ScanPlan(
             read_plan=read_plan,
@@ -68,8 +68,10 @@ def scan_input(
             scratch_directory=scratch_directory,
             locator=locator,
         )
-        groups = _group_splits(plan)
-        scans = _run_scans(runner, plan, groups)
+        earlier_paths = {scan.path for scan in scans}
+        scans = _run_scans(runner, plan, _group_splits(plan))
+        for path in earlier_paths - {scan.path for scan in scans}:
+            (scratch_directory / path.name).unlink(missing_ok=True)  # its cached rows
         read_plan = _revise_read_plan(runner, plan, scans, uncertain_names)
         evidence = _list_by_split(plan, scans, [scan.result.key_evidence for scan in scans])
         if locator is not None:  # the bundle has the final types and distinct keys
@@ -125,7 +127,7 @@ def _run_scans(runner: TaskRunner, plan: ScanPlan, groups: Sequence[range]) -> l
     """Return the scans of groups, or of the first ones if those show enough problems."""
     splits, budget, tasks = plan.read_plan.splits, compute_cache_budget(plan.scratch_directory), []
     # The last split of a CSV file is not counted in advance.
-    sizes = [splits[i].row_count for i in range(len(splits))]
+    sizes = [split.row_count for split in splits]
     sizes_or_largest = [max(filter(None, sizes), default=1) if x is None else x for x in sizes]
     row_bytes = budget / max(1, sum(sizes_or_largest))
     for group in groups:
