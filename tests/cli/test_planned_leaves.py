@@ -32,7 +32,7 @@ def cluster(tmp_path):
 
 def test_unexported_run_outlives_all_its_machines_during_the_next_job(cluster):
     terminate_process(cluster.train_until_step(25, "abc"))
-    coordinator = cluster.train_until_step(5, "de", seed=2)
+    coordinator = cluster.train_until_step(5, "def", seed=2)  # a stopped job keeps three voters
     for names in ("a", "bc"):
         cluster.remove_machines(names)
     terminate_process(coordinator)
@@ -47,7 +47,7 @@ def test_deleted_and_damaged_copies_on_remaining_machines_do_not_count(cluster):
         path.unlink()
     for path in cluster.directory.glob("[bc]/checkpoints/step-000000020/*.chunks"):
         flip_bits(path, 100_000)
-    cluster.remove_machines("a")
+    cluster.remove_machines("a", exit_code=6)
     assert cluster.export_steps() == [10, 20, 25]
 
 

@@ -261,11 +261,11 @@ def open_session(self, send, real_open=Process._open_session):
 Process._wait_for_exit, Process._open_session = wait_and_linger, open_session
 main()
 """
-    weeks.start_machines()
+    weeks.start_machines(names="abd")  # a finished job keeps three voters
     with pytest.MonkeyPatch.context() as patch:
         patch.setattr(commands, "COMMAND", [sys.executable, "-c", program])
         [leaver] = weeks.start_machines(names="c")
-    with weeks.start_week(write_job_file(tmp_path / "1.toml"), "first", "--min-workers", 3):
+    with weeks.start_week(write_job_file(tmp_path / "1.toml"), "first", "--min-workers", 4):
         wait_for_status(weeks.url, lambda status: status.state == "finished")
         leaver.terminate()
         assert leaver.wait(TIMEOUT_S) == 0
