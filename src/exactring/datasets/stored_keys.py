@@ -21,15 +21,17 @@ class KeyShape(Spec, frozen=True, order=True, array_like=True):
     pattern: str
     size: Index
     max_leading_digits: Index  # the largest first two digits
+    max_row_count: Index  # of one input
 
 
 class KeyProfile(Spec, frozen=True, kw_only=True):
     """The included keys of all weeks so far."""
 
     shapes: tuple[KeyShape, ...] = ()
-    affixes: tuple[Index, ...] = ()  # hashes of the keys without their digits
+    affixes: tuple[Index, ...] = ()  # of keys without their digits: 256 * hash + length
     sample: bytes = b""
     current_sample: bytes = b""  # of the keys since the last input that repeated most of them
+    max_row_count: Index = 0  # of one input
     round_share: float = 0.0  # of the last input's rows, whose key looks rounded
 
     def __post_init__(self) -> None:

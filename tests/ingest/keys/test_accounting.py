@@ -207,3 +207,30 @@ def test_lost_or_altered_table_is_refused(preparer, content):
         path.write_bytes(content)
     with pytest.raises(InputError, match=path.name):
         prepare_week(preparer, [KEYS])
+
+
+def test_unmatched_category_in_an_increment_erases_no_key(preparer):
+    rows = np.arange(400)
+    columns = {"id": rows % 5, "employer": [f"E{row // 4}" for row in rows], "default": rows % 2}
+    preparer.prepare_inputs(table := pa.table(columns), keys=["id"])
+    options = {
+        "preprocessing": preparer.output,
+        "excluded_filters": [exclude_range("id", "9", "9")],
+    }
+    result = preparer.prepare_inputs(table[:100], **options)
+    assert result.manifest.preprocessing.categorical_columns[0].cardinality == 102
+
+
+def test_converted_key_is_refused_in_a_spelling_that_its_table_lacks(preparer):
+    keys = [[f"{key}-5678" for key in KEYS]]
+    prepare_week(preparer, keys, "4107-5678", dialect=Dialect(reader_version=3))
+    assert prepare_week(preparer, keys) == [7]
+    with pytest.raises(InputError, match="'41075678'"):
+        prepare_week(preparer, [[f"{key}5678" for key in KEYS]])
+
+
+def test_renamed_category_is_refused(preparer):
+    prepare_week(preparer, [["OPEN", "SOLD", "TEST"] * 9], "TEST", ignore=["id"])
+    assert prepare_week(preparer, [["OPEN", "SOLD"] * 9], ignore=["id"]) == []
+    with pytest.raises(InputError, match="'TEST ACCOUNT'"):
+        prepare_week(preparer, [["OPEN", "SOLD", "TEST ACCOUNT"] * 9], ignore=["id"])

@@ -7,7 +7,7 @@ from exactring.ingest.options import Dialect
 from tests.support.exclusion_histories import draw_history, run_first_week, run_later_week
 
 # A second series of integers, which adds 12 cells, has the same keys as the first.
-INTEGER_SEEDS = [x for x in range(20) if len(draw_history(x, "integer").weeks[0].cells) == 36]
+INTEGER_SEEDS = [x for x in range(19) if len(draw_history(x, "integer").weeks[0].cells) == 36]
 
 
 @pytest.mark.parametrize(

@@ -2,7 +2,6 @@
 
 import pyarrow as pa
 
-from exactring.ingest.options import Dialect
 from tests.support.exclusions import exclude_values, list_excluded
 
 
@@ -16,7 +15,6 @@ def prepare_week(preparer, files, *values, **options):
     """Return the excluded indices. The last dataset is the default of preprocessing."""
     options.setdefault("preprocessing", getattr(preparer, "week_output", None))
     options.setdefault("excluded_filters", [exclude_values("id", *map(str, values))] * bool(values))
-    options.setdefault("dialect", Dialect(reader_version=5))
     if not options.keys() & {"ignore", "categorical"}:
         options.setdefault("keys", ["id"])
     result = preparer.prepare_inputs(list(map(build_key_table, files)), **options)

@@ -52,8 +52,6 @@ from exactring.ingest.plan.read_plan import ReadPlan
 from exactring.ingest.values.text import build_text_array
 from exactring.system.files import write_durably
 
-_MAX_SNAPSHOT_LOSS = 0.1  # the share of the earlier keys that a full snapshot may lack
-
 
 class Account(NamedTuple):
     key_plan: KeyPlan
@@ -96,12 +94,17 @@ def account_exclusions(
     )
     if carried and carried.are_lifts_applied:
         exclusions = replace(carried.exclusions, items=exclusions.items, columns=exclusions.columns)
+    is_snapshot = any(item.is_snapshot for item in accounts)
     return Account(
         key_plan,
         {name: columns[name].type or "text" for name in key_plan.key_names},
         tuple(count for item in accounts for count in item.list_counts()),
         exclusions,
-        tuple(item.column.name for item in accounts if item.has_deleted_records),
+        tuple(
+            x.column.name
+            for x in accounts
+            if is_snapshot and x.has_new_misses and x.is_snapshot is not False
+        ),
         {item.column.name: item.missed_digests for item in accounts},
         {},
         warn,
@@ -150,7 +153,8 @@ class _ColumnAccount:
         self._files, self._warn = list(map(merge_columns, parts)), warn
         self._total = merge_columns(self._files)
         self._is_allowed = column.name in map(normalize_name, options.allow_unmatched)
-        self.has_deleted_records, self.missed_digests = False, NO_ROWS
+        self.is_snapshot: bool | None = None  # None without a sample of earlier keys
+        self.has_new_misses, self.missed_digests = False, NO_ROWS
 
     def list_items(self) -> list[StoredExclusion]:
         column = self.column
@@ -200,8 +204,8 @@ class _ColumnAccount:
             self._report_change(change)
         elif has_carried and stored.profile and column.kind != "date":
             self._report_new_files(comparison)
-        if stored.profile and comparison.lost_share <= _MAX_SNAPSHOT_LOSS:
-            self.has_deleted_records = has_new_misses or self._has_job_misses()
+        self.is_snapshot = comparison.is_full_snapshot() if stored.profile else None
+        self.has_new_misses = has_new_misses or self._has_job_misses()
         counts = dict(Counter(total.selected_counts) | Counter(stored.selected_counts))
         counts, new_profile = {x: counts.get(x, 0) for x in total.selected_counts}, stored.profile
         # After changed keys, the next dataset is checked as this one was.

@@ -19,7 +19,12 @@ from exactring.ingest.sources.chunk import (
     convert_to_mask,
     convert_to_numpy,
 )
-from exactring.ingest.values.dates import build_date_like_pattern, match_date_formats, parse_dates
+from exactring.ingest.values.dates import (
+    build_date_like_pattern,
+    list_date_formats,
+    match_date_formats,
+    parse_dates,
+)
 from exactring.ingest.values.keys import clear_missing_values, encode_keys
 from exactring.ingest.values.notation import FixedNotation
 from exactring.ingest.values.numbers import match_pattern, parse_numbers
@@ -30,7 +35,7 @@ NUMBER_PATTERN = r"^[-+]?(?:\d+(?:\.\d+)?(?:[eE][-+]?\d{1,3})?|(?i:inf|infinity)
 MISSING_PREFIX = "\t"  # of a --missing-value in a key file; no key has a tab
 _DATE_LIKE = f"^(?:{build_date_like_pattern()})$"
 _ORDINAL_DATE = r"^(?:19|20)\d\d-[0-3]\d\d$"
-_PLAIN = r"^(?:\d+|[A-Za-z]+\d+)$"  # its own key in every notation
+_PLAIN = r"^(?:\d+|[A-Za-z]+\d{7,})$"  # with fewer digits, Q12020 is a date
 
 
 @dataclass(frozen=True)
@@ -83,16 +88,18 @@ def read_keys(
     cells, codes = _list_distinct_cells(column, is_strict)
     named = clear_missing_values(cells)
     is_missing = _match_declared_values(cells, kind)
+    is_plain = kind != "date" and not list_date_formats(column.rules, column.name)
+    is_plain = is_plain and _are_plain(cells.cells)
     is_date = np.full(len(is_missing), kind == "date" or has_date_type(cells.cells))
-    if kind != "date" and has_text_type(cells.cells):
-        is_date = match_pattern(cells.cells, f"{_DATE_LIKE}|{_ORDINAL_DATE}") | match_date_formats(
-            named
-        )
+    if kind != "date" and has_text_type(cells.cells) and not is_plain:
+        is_date = match_pattern(cells.cells, f"{_DATE_LIKE}|{_ORDINAL_DATE}")
+        is_date = is_date | match_date_formats(named)
     format_dates = partial(format_times, has_days=key_type == "day")
     times, is_invalid = convert_valid_cells(named, format_dates, is_date)
     is_invalid &= (kind == "date") & ~is_missing
     is_text = convert_to_mask(times.is_null()) if kind == "date" else None
-    keys, is_unreadable = convert_valid_cells(named, partial(_format_texts, kind=kind), is_text)
+    format_texts = _cast_to_texts if is_plain else partial(_format_texts, kind=kind)
+    keys, is_unreadable = convert_valid_cells(named, format_texts, is_text)
     if is_strict and is_invalid.any():
         format_dates(named.take_rows(np.flatnonzero(is_invalid)))
     if is_strict and (is_unreadable & ~is_missing).any():
@@ -201,14 +208,23 @@ def _list_distinct_cells(column: Column, is_strict: bool) -> tuple[Column, Int32
     return column.take_rows(rows), codes
 
 
+def _are_plain(cells: pa.Array) -> bool:
+    """Return whether each cell is its own key in every notation, and no date."""
+    return bool(
+        pa.types.is_integer(cells.type)
+        or (has_text_type(cells) and match_pattern(cells, _PLAIN).all())
+    )
+
+
+def _cast_to_texts(column: Column) -> pa.Array:
+    return column.cells.cast(pa.large_string())
+
+
 def _format_texts(column: Column, kind: ColumnKind) -> pa.Array:
-    cells = column.cells
-    if pa.types.is_integer(cells.type) or (
-        has_text_type(cells) and match_pattern(cells, _PLAIN).all()
-    ):
-        return cells.cast(pa.large_string())
+    if has_text_type(column.cells) and match_pattern(column.cells, r"^[A-Za-z]*\d+$").all():
+        return _cast_to_texts(column)
     encoded = encode_keys(column, kind)
-    is_float = pa.types.is_floating(cells.type)  # its CSV text has the shortest digits too
+    is_float = pa.types.is_floating(column.cells.type)  # its CSV text has the shortest digits too
     return (encoded.texts if is_float else encoded.get_keys()).take(encoded.codes)
 
 

@@ -13,6 +13,7 @@ from exactring.ingest.keys.shapes import OPAQUE_PATTERN, decode_shape, thin_samp
 _MAX_REGULAR_PATTERN_COUNT = 3
 _MIN_IDENTIFIER_COUNT = 20  # fewer distinct keys may be categories, among which a new one is usual
 _MAX_CHANCE_SHARE = 0.1  # of a file's rows that have a new shape, where shapes vary
+_MAX_SNAPSHOT_LOSS = 0.1  # the share of the earlier keys that a full snapshot may lack
 _MAX_CHANCE = 0.002  # that all keys of a file are round
 
 
@@ -25,17 +26,20 @@ class Change(NamedTuple):
 
 def extend_profile(profile: KeyProfile, total: ColumnEvidence, is_snapshot: bool) -> KeyProfile:
     """is_snapshot says that the input of total repeats most of the current keys of profile."""
-    shapes = {(item.pattern, item.size): item.max_leading_digits for item in profile.shapes}
+    shapes = {(item.pattern, item.size): item for item in profile.shapes}
     for code, item in total.shapes.items():
         shape = decode_shape(code)
-        shapes[shape] = max(shapes.get(shape, 0), *item.leading_digits)
+        earlier = shapes.get(shape, KeyShape(*shape, 0, 0))
+        digits = max(earlier.max_leading_digits, *item.leading_digits)
+        shapes[shape] = KeyShape(*shape, digits, max(earlier.max_row_count, item.row_count))
     samples = profile.sample, b"" if is_snapshot else profile.current_sample
     sample, current = (thin_sample(decode_rows(x + total.sample)).tobytes() for x in samples)
     return KeyProfile(
-        shapes=tuple(KeyShape(*shape, digits) for shape, digits in sorted(shapes.items())),
+        shapes=tuple(sorted(shapes.values())),
         affixes=thin_affixes(profile.affixes + total.affixes),
         sample=sample,
         current_sample=current,
+        max_row_count=max(profile.max_row_count, total.counts.get("present", 0)),
         round_share=_compute_round_share(total),
     )
 
@@ -65,6 +69,9 @@ class KeyComparison:
         self._lost = current - total.found_indices
         self.lost_share = len(self._lost) / len(current) if current else 1.0
         self._has_identifiers = len(profile.sample) >= _MIN_IDENTIFIER_COUNT * ROW_BYTES
+        numbers = decode_rows(profile.sample)[:, 0]
+        # If so, as with A7 beside B7, equal digits do not make two keys alike.
+        self._has_shared_numbers = 4 * (numbers[1:] == numbers[:-1]).sum() > len(numbers)
         self._is_regular = (
             column.kind != "date"
             and len(profile.affixes) <= MAX_AFFIX_COUNT
@@ -82,6 +89,11 @@ class KeyComparison:
             return False
         return thin_sample(sample, entries).tobytes() != self._profile.sample
 
+    def is_full_snapshot(self) -> bool:
+        """An increment also repeats most keys of a column like the state, but has fewer rows."""
+        has_most_rows = 2 * self._total.counts.get("present", 0) > self._profile.max_row_count
+        return has_most_rows and self.lost_share <= _MAX_SNAPSHOT_LOSS
+
     def has_new_shapes(self) -> bool:
         return bool(self._list_new_shapes(self._total))
 
@@ -94,6 +106,7 @@ class KeyComparison:
             self._find_contained_value()
             or self._find_respelled_sample()
             or self._find_rounding()
+            or self._find_truncation()
             or min(self._list_shape_changes(), key=lambda x: x.may_be_new_series, default=None)
         )
 
@@ -130,14 +143,17 @@ class KeyComparison:
         for index, evidence in enumerate(self._files):
             affix_count, keys = len({*evidence.affixes, *self._profile.affixes}), []
             has_new_affix = affix_count > min(len(self._profile.affixes), MAX_AFFIX_COUNT)
+            lengths = [{x % 256 for x in item.affixes} for item in (evidence, self._profile)]
+            has_new_length = self._is_regular and not lengths[0] <= lengths[1]
             for entry_index, shape, key in evidence.containing_keys:
                 pattern, size = decode_shape(shape)
-                if pattern not in self._sizes:
+                if pattern not in self._sizes or has_new_length:
                     is_changed = True
                 elif size > max(self._sizes[pattern]):
                     is_changed = not self._continues_counter(pattern)
                 elif has_new_affix:
                     is_changed = entry_index not in self._total.found_indices
+                    is_changed &= not self._has_shared_numbers
                 else:
                     is_changed = not self._fills_size(pattern)
                 keys += [key] * is_changed
@@ -146,7 +162,7 @@ class KeyComparison:
         return None
 
     def _find_respelled_sample(self) -> Change | None:
-        resembled = self._lost & self._total.resembled_indices
+        resembled = () if self._has_shared_numbers else self._lost & self._total.resembled_indices
         if self._is_unaccounted and 2 * len(resembled) > len(self._lost):
             description = "with the digits of earlier keys that are gone"
             return Change(description, self._total.examples["resembling"])
@@ -178,6 +194,22 @@ class KeyComparison:
             )
         return None
 
+    def _find_truncation(self) -> Change | None:
+        """Where sizes vary, truncated keys have a known shape, but far too many rows."""
+        if not (self._has_identifiers and (self._column.carried or self._column.given)):
+            return None
+        usual = max(self._profile.shapes, key=lambda item: item.max_row_count)
+        row_count = self._total.counts.get("present", 0)
+        growth = max(1.0, row_count / max(1, self._profile.max_row_count))
+        margin = _MIN_IDENTIFIER_COUNT + row_count * (0.05 if self._is_unaccounted else 0.1)
+        shapes = {decode_shape(code): item for code, item in self._total.shapes.items()}
+        for earlier in self._profile.shapes if self._column.kind != "date" else ():
+            item = shapes.get((earlier.pattern, earlier.size))
+            is_shorter = earlier.pattern == usual.pattern and earlier.size < usual.size
+            if item and is_shorter and item.row_count > 2 * growth * earlier.max_row_count + margin:
+                return Change("that are short far more often than before", [item.example])
+        return None
+
     def _list_shape_changes(self) -> Iterable[Change]:
         row_count = sum(item.row_count for item in self._total.shapes.values())
         min_size = min((min(x) for pattern, x in self._sizes.items() if "9" in pattern), default=0)
@@ -203,11 +235,9 @@ class KeyComparison:
             elif not (self._has_identifiers or self._is_regular) and self._has_fewer_records():
                 is_unusual = is_changed = True  # an excluded category may have been renamed
             else:
-                is_changed = (self._is_unaccounted and self.lost_share > 0) or (
-                    self._has_identifiers
-                    and share > 0.5
-                    and len(evidence.sample) >= _MIN_IDENTIFIER_COUNT * ROW_BYTES
-                )
+                is_changed = self.lost_share > 0 and (self._is_unaccounted or self._has_identifiers)
+                has_many_keys = len(evidence.sample) >= _MIN_IDENTIFIER_COUNT * ROW_BYTES
+                is_changed |= self._has_identifiers and has_many_keys and share > 0.5
             if is_unusual and is_changed:
                 yield Change(
                     "of a shape that no earlier dataset had",

@@ -178,6 +178,8 @@ def list_flag_forms(folded: pa.Array) -> tuple[pa.Array, Int64Array]:
 
 def _add_separator_forms(keys: pa.Array, folded: pa.Array) -> tuple[pa.Array, Int64Array]:
     rows = np.arange(len(keys))
+    if not pc.less(pc.binary_length(folded), _MIN_SEGMENTED_BYTES).true_count:
+        return folded, rows  # with its separators, no key is shorter
     separated, joined = fold_keys(keys, sys.maxsize), fold_keys(keys, 0)
     is_short = pc.less(pc.binary_length(separated), _MIN_SEGMENTED_BYTES)
     others = np.flatnonzero(pc.and_(is_short, pc.not_equal(separated, joined)))

@@ -55,11 +55,14 @@ def profile_keys(
 ) -> ColumnEvidence:
     """row_counts has the included rows of each key, and has_value whether a value selects it."""
     described, is_included = describe_keys(keys), (row_counts > 0) & keys.is_present
-    is_integer = match_pattern(keys.keys, r"^-?\d+$")
+    is_integer = convert_to_mask(pc.ascii_is_decimal(keys.keys))
+    if pc.starts_with(keys.keys, "-").true_count:
+        is_integer = is_integer | match_pattern(keys.keys, r"^-[1-9]\d*$")
     masks: dict[CountName, Mask] = {
         "present": is_included,
         "text": ~is_integer,
-        "padded": is_integer & match_pattern(keys.keys, "^-?0."),
+        "padded": is_integer
+        & convert_to_mask(pc.and_(pc.starts_with(keys.keys, "0"), pc.not_equal(keys.keys, "0"))),
         "time": convert_to_mask(pc.greater(pc.binary_length(keys.keys), DAY_LENGTH)),
         "offset": convert_to_mask(keys.local_days.is_valid()),
         "round": described.is_round,
@@ -137,7 +140,7 @@ def _list_containing_keys(
     found = []
     for shape in pc.unique(described.shapes[is_included]).to_pylist() if len(values) > 0 else ():
         pattern, size = decode_shape(shape)
-        is_checked, width = is_new, 0
+        is_checked, width = is_new | bool(longest and pattern not in longest), 0
         if (earlier := longest.get(pattern)) and size >= earlier.size:
             # An appended digit makes a key about ten times larger.
             limit = 8 * earlier.max_leading_digits if size == earlier.size else 0

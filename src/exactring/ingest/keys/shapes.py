@@ -79,6 +79,7 @@ def _describe_texts(offsets: Int64Array, content: Bytes, entries: Rows, fields: 
         entries[row, 0] = _hash_word(number if digit_count else text_hash)
         entries[row, 1] = _hash_word(text_hash)
         fields[0, row] = _hash_word(affix_hash) >> np.uint64(32)
+        fields[0, row] = fields[0, row] << 8 | (stop - start - digit_count) & 255
         fields[1, row] = (digit_count if is_counter else stop - start) << 32 | pattern
         fields[2, row], fields[3, row] = leading_digits, digit_count
         fields[4, row] = digit_count > 0 and (
