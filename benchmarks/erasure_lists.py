@@ -47,8 +47,10 @@ def main() -> None:
         columns = {"id": format_keys(numbers), "age": numbers % 61, "default": numbers % 7 == 0}
         pq.write_table(pa.table(columns), directory / "loans.parquet")
         for week, count in (1, arguments.values), (2, 2_000_000):
-            keys = format_keys(100 * np.arange(count) + week)
-            (directory / f"{week}.txt").write_bytes(join_lines(keys))
+            with (directory / f"{week}.txt").open("wb") as file:
+                for start in range(0, count, 1 << 18):  # a child inherits this peak of memory
+                    indices = np.arange(start, min(count, start + (1 << 18)))
+                    file.write(join_lines(format_keys(100 * indices + week)))
         options = f"--key id --reader-version {arguments.reader_version}"
         measure_prepare(directory, "without", options)
         measure_prepare(directory, "given", f"{options} --exclude-file id=1.txt")
