@@ -115,20 +115,33 @@ def _sort_distinct(rows: Int64Array) -> Int64Array:
 def find_absent_exclusion(
     exclusions: Sequence[Exclusion], others: Sequence[Exclusion], last_step: int
 ) -> Exclusion | None:
-    """Return a range or bitmap of exclusions up to last_step that others have in no form."""
+    """Return a range or bitmap of exclusions up to last_step that others have in no form.
+
+    Added records can merge ranges, so a proper superset of the records may have other ranges.
+    """
     other_set = set(others)
-    groups: dict[tuple[int, str], list[Exclusion]] = {}
-    for item in exclusions:
-        if item.from_step <= last_step and item not in other_set:
-            if item.bitmap_hash is not None:
-                return item
-            groups.setdefault((item.from_step, item.reason), []).append(item)
-    for (step, reason), items in groups.items():
-        matching = [item for item in others if (item.from_step, item.reason) == (step, reason)]
-        own, known = (list_exclusion_ranges(part).view("V16").ravel() for part in (items, matching))
+    changed = [item for item in exclusions if item.from_step <= last_step and item not in other_set]
+    for item in changed:
+        if item.bitmap_hash is not None:
+            return item
+    for step, reason in dict.fromkeys((item.from_step, item.reason) for item in changed):
+        own_ranges, known_ranges = (
+            list_exclusion_ranges([x for x in part if (x.from_step, x.reason) == (step, reason)])
+            for part in (exclusions, others)
+        )
+        union = np.vstack((own_ranges, known_ranges))
+        if _count_records(own_ranges) < _count_records(known_ranges) == _count_records(union):
+            continue
+        own, known = (ranges.view("V16").ravel() for ranges in (own_ranges, known_ranges))
         for start, stop in np.setdiff1d(own, known)[:1].view(np.int64).reshape(-1, 2).tolist():
             return Exclusion(start=start, stop=stop, from_step=step, reason=reason)
     return None
+
+
+def _count_records(ranges: Int64Array) -> int:
+    """Return the size of the union of ranges, which sorting each column by itself preserves."""
+    starts, stops = np.sort(ranges, axis=0).T
+    return int((stops - np.maximum(starts, np.r_[0, stops][:-1])).sum())
 
 
 def hash_step_exclusions(exclusions: Sequence[Exclusion]) -> str:

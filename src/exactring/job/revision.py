@@ -27,7 +27,9 @@ def find_revision_problem(stored: Job, edited: Job, saved_step: int) -> str | No
     from exactring.job.record_sets import find_absent_exclusion  # loads NumPy
 
     if exclusion := find_absent_exclusion(stored.exclusions, edited.exclusions, MAX_INDEX):
-        return f"exclusion start = {exclusion.start}, stop = {exclusion.stop} was removed or edited"
+        name = f"exclusion start = {exclusion.start}, stop = {exclusion.stop}"
+        advice = "; it is stored as a bitmap, so further values need their own [[data.exclusions]]"
+        return f"{name} was removed or edited{advice if exclusion.bitmap_hash else ''}"
     if exclusion := find_absent_exclusion(edited.exclusions, stored.exclusions, saved_step):
         return (
             f"new exclusion start = {exclusion.start}, stop = {exclusion.stop} has from_step = "
