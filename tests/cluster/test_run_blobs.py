@@ -8,10 +8,11 @@ import pytest
 from msgspec.structs import replace
 
 from exactring import api
+from exactring.audit.run_settings import load_job_or_bundle
 from exactring.audit.verify import verify_bundle
 from exactring.cluster.machine.handover.sender import CopySender
 from exactring.cluster.run_reader import open_run
-from exactring.errors import MismatchError
+from exactring.errors import InputError, MismatchError
 from exactring.saved_state.checksums import write_checksums
 from exactring.storage.backups.store import MANIFEST_TIMEOUT_S, BackupStore
 from exactring.storage.blob_store import PART_BYTES
@@ -20,6 +21,7 @@ from tests.support.backups import flip_bit, train_job
 from tests.support.cli.job_edits import count_next_exclusions, prepare_customers, write_customer_job
 from tests.support.cluster.handover_copies import TIMEOUT_S
 from tests.support.cluster.handover_copies import create_directories as create_directories
+from tests.support.commands import run_command
 from tests.support.jobs import build_job
 from tests.support.ledgers import build_ledger
 from tests.support.records import build_history
@@ -86,3 +88,45 @@ def test_handover_copies_the_blobs_and_replaces_a_damaged_one(create_directories
             (path,) = other.path.rglob(blob_hash)
             assert path.read_bytes() == source.blobs.read_blob(blob_hash)
             flip_bit(path)
+
+
+def prepare_with_erased_keys(directory, *keys):
+    """C100 and later keys have no record yet, so they do not change the dataset hash."""
+    options = (f"--exclude-value=customer={key}" for key in keys)
+    prepare_customers(directory, "dataset", 100, "--label=default", "--key=customer", *options)
+
+
+@pytest.mark.parametrize("first_keys", [(), ("C7",)])
+def test_key_that_is_erased_during_a_run_stays_erased(tmp_path, first_keys):
+    job, run, backup = write_customer_job(tmp_path / "job.toml"), tmp_path / "run", tmp_path / "b"
+    for step, added_keys in (3, ()), (6, ("C100",)), (9, ()):
+        prepare_with_erased_keys(tmp_path, *first_keys, *added_keys)
+        train_job(job, run, "--backup", backup, "--until-step", step)
+    train_job(backup, resumed := tmp_path / "resumed")
+    assert count_next_exclusions(tmp_path, resumed, "next") == 10 * (len(first_keys) + 1)
+    job.write_text(job.read_text() + 'warm_start = "next.bundle"\n')
+    with pytest.raises(InputError, match="excludes values of column 'customer'"):
+        load_job_or_bundle(job)
+    rebuilt, name = tmp_path / "rebuilt", "exclusions.json"
+    run_command("rebuild", tmp_path / "next.bundle", tmp_path / "dataset.csv", "--output", rebuilt)
+    assert (rebuilt / name).read_bytes() == (tmp_path / "dataset" / name).read_bytes()
+
+
+def test_backup_takes_another_run_only_with_all_its_erased_keys(tmp_path):
+    job, backup = write_customer_job(tmp_path / "job.toml"), tmp_path / "backup"
+    for step, keys in (3, ["C101"]), (6, ["C100", "C101"]):
+        prepare_with_erased_keys(tmp_path, *keys)
+        train_job(job, tmp_path / f"run-{step}", "--backup", backup, "--until-step", step)
+    prepare_with_erased_keys(tmp_path, "C101")
+    options = "--run-dir", tmp_path / "run", "--workers", 2, "--backup", backup
+    assert "column='customer'" in run_command("train", job, *options, exit_code=5).stderr
+    assert count_next_exclusions(tmp_path, backup, "next") == 10
+
+
+def test_value_is_added_beside_the_records_of_another(tmp_path):
+    prepare_customers(tmp_path, "dataset", 100)
+    job, run, backup = tmp_path / "job.toml", tmp_path / "run", tmp_path / "backup"
+    train_job(write_customer_job(job, "C7"), run, "--backup", backup, "--until-step", 3)
+    status = train_job(write_customer_job(job, "C7", "C8"), run, "--backup", backup)
+    assert status["chain_hash"] == train_job(job, tmp_path / "reference")["chain_hash"]
+    assert count_next_exclusions(tmp_path, backup, "next") == 20

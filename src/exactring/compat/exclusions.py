@@ -24,6 +24,7 @@ from exactring.datasets.stored_keys import StoredKeyColumn
 from exactring.datasets.stored_notation import StoredNotation
 from exactring.errors import InputError
 from exactring.ingest.encode.encoder import get_reading_rules
+from exactring.ingest.keys.added_tables import resolve_added_columns
 from exactring.ingest.keys.digest_tables import (
     VALUE_BITS,
     Rows,
@@ -54,7 +55,8 @@ def read_carried_exclusions(options: PrepareOptions, work_directory: Path) -> Ca
         directory = path / _BUNDLE_SUBDIRECTORY
     if (manifest := read_manifest(directory)).format_version > 3:
         if directory.name == _BUNDLE_SUBDIRECTORY and is_bundle(directory.parent):
-            return CarriedExclusions(read_bundle_exclusions(directory.parent), directory)
+            stored = resolve_added_columns(read_bundle_exclusions(directory.parent), directory)
+            return CarriedExclusions(stored, directory)
         read_dataset_package(directory)  # refuses a lost or altered file
         return CarriedExclusions(read_dataset_exclusions(directory), directory)
     features = StoredFeatures(path)
@@ -86,6 +88,8 @@ def find_dropped_column(
 
     The directories have their digest tables.
     """
+    parent = resolve_added_columns(parent, parent_directory)
+    child = resolve_added_columns(child, child_directory)
     if child.lift_count and child.lift_count <= (parent.lift_count or 0):
         child = replace(child, lifted_columns=(), lifted_items=UNSET)  # the parent's are newer
     kept = [*child.items, *(child.lifted_items or ())]

@@ -16,6 +16,7 @@ from exactring.datasets.stored_exclusions import (
     read_dataset_exclusions,
     subtract_items,
 )
+from exactring.datasets.stored_keys import StoredKeyColumn
 from exactring.system.decoding import DECODE_ERRORS
 
 
@@ -39,25 +40,27 @@ def encode_job_values(exclusions: StoredExclusions, dataset: Path | None) -> byt
 def find_removed_column(job_values: bytes, lineage: bytes) -> str | None:
     """Return a column with a value in job_values, from encode_job_values, that lineage lacks."""
     stored = msgspec.json.decode(job_values, type=StoredExclusions)
-    return find_dropped_column(stored, StoredExclusions(items=_decode_exclusions(lineage).items))
+    return find_dropped_column(stored, StoredExclusions(items=decode_exclusions(lineage).items))
 
 
 def find_missing_column(expected: bytes, lineage: bytes) -> str | None:
-    """Return a column with an excluded value in the lineage expected that lineage lacks."""
-    return find_removed_column(encode_exclusions(_decode_exclusions(expected)), lineage)
+    """Return a column with an item or a digest table in the lineage expected that lineage lacks."""
+    old, new = map(decode_exclusions, (expected, lineage))
+    names = (column.name for column in _list_added_tables(new, old))
+    return find_dropped_column(old, StoredExclusions(items=new.items)) or next(names, None)
 
 
 def merge_lineages(stored: bytes, given: bytes) -> bytes:
     """Return stored with what given adds. given may come from a dataset's copy without sidecars."""
     try:
-        document, old = _decode_fields(stored), _decode_exclusions(stored)
+        document, old = _decode_fields(stored), decode_exclusions(stored)
     except DECODE_ERRORS:  # an earlier release stored it without a checksum
         return given
     merged = _decode_fields(given)
     merged |= {name: value for name, value in document.items() if value or name not in merged}
-    new = _decode_exclusions(given)
+    new = decode_exclusions(given)
     if old == StoredExclusions():
-        exclusions = new
+        exclusions = msgspec.structs.replace(new, columns=msgspec.UNSET)
     else:
         items = tuple(item for item in new.items if item.kind != "unrecorded")
         has_all = find_dropped_column(old, StoredExclusions(items=items)) is None
@@ -65,16 +68,24 @@ def merge_lineages(stored: bytes, given: bytes) -> bytes:
         items = merge_exclusions([*items, *kept])
         job_items = subtract_items(items, [*list_dataset_items(old), *list_dataset_items(new)])
         exclusions = msgspec.structs.replace(old, items=items, job_items=job_items or msgspec.UNSET)
-    if set(exclusions.items) != set(old.items):
+    if added := _list_added_tables(old, new):
+        columns = *(old.added_columns or ()), *added
+        exclusions = msgspec.structs.replace(exclusions, added_columns=columns)
+    if added or set(exclusions.items) != set(old.items):
         merged["exclusions"] = exclusions
     if merged == document:
         return stored
     return msgspec.json.format(msgspec.json.encode(merged)) + b"\n"
 
 
+def _list_added_tables(old: StoredExclusions, new: StoredExclusions) -> list[StoredKeyColumn]:
+    known = old.index_tables()
+    return [column for table_hash, column in new.index_tables().items() if table_hash not in known]
+
+
 def _decode_fields(lineage: bytes) -> dict[str, Any]:
     return msgspec.json.decode(lineage or b"{}", type=dict[str, Any])
 
 
-def _decode_exclusions(lineage: bytes) -> StoredExclusions:
+def decode_exclusions(lineage: bytes) -> StoredExclusions:
     return msgspec.json.decode(lineage or b"{}", type=_Lineage).exclusions

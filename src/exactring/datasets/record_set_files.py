@@ -9,6 +9,7 @@ class _Column(msgspec.Struct):
 
 class _Exclusions(msgspec.Struct):
     columns: tuple[_Column, ...] = ()
+    added_columns: tuple[_Column, ...] = ()
 
 
 class _Lineage(msgspec.Struct):
@@ -30,4 +31,5 @@ def list_record_set_names(file_hash: str) -> tuple[str, str]:
 def list_exclusion_hashes(lineage: bytes) -> tuple[str, ...]:
     """Return the hashes of the lists of keys that the lineage of a run or bundle names."""
     exclusions = msgspec.json.decode(lineage or b"{}", type=_Lineage).exclusions or _Exclusions()
-    return tuple(sorted({item.table_hash for item in exclusions.columns if item.table_hash}))
+    columns = *exclusions.columns, *exclusions.added_columns
+    return tuple(sorted({item.table_hash for item in columns if item.table_hash}))

@@ -87,6 +87,8 @@ class StoredExclusions(Spec, frozen=True, kw_only=True):
     # In a bundle: the part of items that the job has and its dataset does not.
     job_items: tuple[StoredExclusion, ...] | msgspec.UnsetType = msgspec.UNSET
     columns: tuple[StoredKeyColumn, ...] | msgspec.UnsetType = msgspec.UNSET  # from format 4 on
+    # In a bundle: those with another table, of the other datasets with which the run was started.
+    added_columns: tuple[StoredKeyColumn, ...] | msgspec.UnsetType = msgspec.UNSET
 
     def get_column(self, name: str) -> StoredKeyColumn:
         return next((x for x in self.columns or () if x.name == name), StoredKeyColumn(name=name))
@@ -94,7 +96,12 @@ class StoredExclusions(Spec, frozen=True, kw_only=True):
     def list_columns(self) -> set[str]:
         """Return the names of the columns that have an exclusion."""
         names = {item.column for item in self.items if item.kind not in VARIANT_KINDS}
-        return names | {column.name for column in self.columns or () if column.table_hash}
+        return names | {column.name for column in self.index_tables().values()}
+
+    def index_tables(self) -> dict[str, StoredKeyColumn]:
+        """Return the columns that have a digest table, by its hash."""
+        columns = *(self.columns or ()), *(self.added_columns or ())
+        return {column.table_hash: column for column in columns if column.table_hash}
 
 
 class BundleLineage(msgspec.Struct):

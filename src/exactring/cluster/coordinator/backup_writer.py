@@ -11,7 +11,7 @@ from typing import TypeVar
 from exactring.cluster import protocol
 from exactring.cluster.control.copies.external_checkpoints import ExternalCheckpoint
 from exactring.cluster.control.leader import Leader
-from exactring.cluster.coordinator.blobs import CoordinatorBlobs
+from exactring.cluster.coordinator.blobs import CoordinatorBlobs, has_all_values
 from exactring.cluster.coordinator.checkpoint_upload import CheckpointUpload, SendToWorker
 from exactring.cluster.coordinator.ledger_check import LedgerCheck
 from exactring.cluster.coordinator.storage import EventLog
@@ -180,7 +180,7 @@ class BackupWriter:
         """Write all but the checkpoints, read it back, and return whether a manifest was added."""
         store, record = self._store, history.record
         await _call_in_thread(lambda: self._blobs.copy_to_backup(store, history))
-        await _call_in_thread(lambda: store.check_revision(record))
+        await _call_in_thread(lambda: store.check_revision(record, partial(has_all_values, store)))
         with suppress(OSError):  # an unreadable file is replaced
             if await _call_in_thread(lambda: store.has_history(history, archives)):
                 return False

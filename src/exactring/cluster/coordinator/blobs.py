@@ -1,15 +1,22 @@
 """A coordinator's blobs, which it repairs from its inputs. Every method but is_input blocks."""
 
+import tempfile
 from contextlib import suppress
 from functools import partial
+from pathlib import Path
+
+from msgspec import UNSET
+from msgspec.structs import replace
 
 from exactring.cluster.control.events import BlobsLoaded, LoadBlobs
 from exactring.cluster.run_blobs import list_input_copies, list_input_hashes
 from exactring.cluster.settings import CoordinatorSettings
 from exactring.compat.run_packages import RecordConverter
+from exactring.datasets.lineage_revisions import decode_exclusions
+from exactring.datasets.record_set_files import get_exclusion_list_name, list_exclusion_hashes
 from exactring.errors import ExactringError
 from exactring.storage.backups.store import BackupStore
-from exactring.storage.blob_store import read_verified, request_parts
+from exactring.storage.blob_store import read_verified, request_parts, write_verified
 from exactring.storage.commit_record import CommitRecord, History
 from exactring.storage.referenced_blobs import list_referenced_blobs
 
@@ -84,3 +91,19 @@ class CoordinatorBlobs:
             self.store.restore_blob(blob_hash, list_input_copies(self._run, blob_hash))
         except ExactringError as error:
             raise OSError(str(error)) from error
+
+
+def has_all_values(backup: BackupStore, expected: bytes, lineage: bytes) -> bool:
+    """Return whether lineage has digest tables, and excludes all that the lineage expected does."""
+    if not (hashes := list_exclusion_hashes(lineage)):
+        return False
+    from exactring.compat.exclusions import find_dropped_column  # loads PyArrow
+
+    old, new = map(decode_exclusions, (expected, lineage))
+    new = replace(new, lifted_columns=(), lifted_items=UNSET)
+    with tempfile.TemporaryDirectory(prefix="exactring-") as name:
+        for blob_hash in {*hashes, *list_exclusion_hashes(expected)}:
+            path = Path(name, get_exclusion_list_name(blob_hash))
+            if not write_verified(blob_hash, backup.list_blob_copies(blob_hash), path):
+                return True  # like a lost lineage, a lost table must not prevent a new backup
+        return find_dropped_column(old, Path(name), new, Path(name)) is None

@@ -127,9 +127,8 @@ def write_exclusions(account: Account, directory: Path) -> None:
 def copy_dataset_exclusions(carried: CarriedExclusions, directory: Path) -> None:
     """Write the exclusions of a bundle, without those of its job, to its rebuilt dataset."""
     items = list_dataset_items(carried.exclusions)
-    if (
-        exclusions := replace(carried.exclusions, items=items, job_items=UNSET)
-    ) != StoredExclusions():
+    exclusions = replace(carried.exclusions, items=items, job_items=UNSET, added_columns=UNSET)
+    if exclusions != StoredExclusions():
         for column in exclusions.columns or ():
             table = open_table(carried.directory, column.table_hash, directory)
             write_table(directory, split_blocks(table.load_rows()))

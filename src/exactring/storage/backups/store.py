@@ -9,7 +9,7 @@ import itertools
 import logging
 import re
 import time
-from collections.abc import Collection, Iterator
+from collections.abc import Callable, Collection, Iterator
 from contextlib import suppress
 from pathlib import Path
 from typing import Annotated
@@ -59,6 +59,9 @@ _STEP_NAMES = {  # by directory name; any other name is of the user's own file
 }
 _MAX_ENTRY_BYTES = 1 << 20  # as in a bundle; an entry has 11 bytes for each tensor
 _MAX_EVENT_LOG_BYTES = 4 << 30
+
+# Whether the second lineage excludes all that the first does, by the content of their tables.
+HasAllValues = Callable[[bytes, bytes], bool]
 
 _logger = logging.getLogger(__name__)
 
@@ -210,7 +213,7 @@ class BackupStore:
         if values and (column := find_removed_column(values, lineage)) and self.is_intact(stored):
             raise self._build_refusal(_describe_missing_value(column))
 
-    def check_revision(self, record: CommitRecord) -> None:
+    def check_revision(self, record: CommitRecord, has_all_values: HasAllValues) -> None:
         """Raise InputError if, with record, a reader would lack its or the backup's exclusions.
 
         The backup must have the lineage of record. claim_directory compares the excluded records.
@@ -218,11 +221,11 @@ class BackupStore:
         manifests = list(self.read_manifests())
         for manifest in manifests:
             stored, problem = manifest.record, None
-            if column := self._find_missing_column(stored, record):
+            if column := self._find_missing_column(stored, record, has_all_values):
                 problem = _describe_missing_value(column)
             elif stored.step > record.step and (
                 stored.job_hashes[-1] != record.job_hashes[-1]
-                or self._find_missing_column(record, stored)
+                or self._find_missing_column(record, stored, has_all_values)
             ):
                 problem = (
                     f"its step {stored.step} has other exclusions, and remains the newest until "
@@ -436,14 +439,22 @@ class BackupStore:
     def _build_refusal(self, problem: str) -> InputError:
         return InputError(f"--backup {self.directory} cannot take this job: {problem}")
 
-    def _find_missing_column(self, expected: CommitRecord, record: CommitRecord) -> str | None:
+    def _find_missing_column(
+        self,
+        expected: CommitRecord,
+        record: CommitRecord,
+        has_all_values: HasAllValues = lambda *_: False,
+    ) -> str | None:
         """Return a column with a value that only expected excludes, if both lineages are intact."""
         from exactring.datasets.lineage_revisions import find_missing_column  # loads NumPy
 
         if expected.lineage_hash == record.lineage_hash:
             return None
         first, second = map(self._read_lineage, (expected, record))
-        return find_missing_column(first, second) if first and second is not None else None
+        if not first or second is None:
+            return None
+        column = find_missing_column(first, second)
+        return None if column is None or has_all_values(first, second) else column
 
     def _read_blob(self, blob_hash: str) -> bytes | None:
         return read_verified(blob_hash, self.list_blob_copies(blob_hash))
