@@ -13,9 +13,10 @@ import pyarrow.parquet as pq
 import pytest
 
 from exactring.compat.dispatch import open_parent
+from exactring.compat.reader_options import resolve_dialect
 from exactring.engines.engine import Engine
 from exactring.ingest.fit import numeric_stage
-from exactring.ingest.options import Dialect, PrepareOptions, resolve_dialect
+from exactring.ingest.options import Dialect, PrepareOptions
 from exactring.ingest.prepare import prepare_dataset
 from tests.support.exclusions import exclude_values
 from tests.support.tables import assert_batches_equal, build_loan_columns, format_csv

@@ -13,6 +13,7 @@ from typer import Argument, Option
 from exactring.cli.imports import shorten_imports
 from exactring.cli.options import JobArgument, JsonOption
 from exactring.cli.output import print_json
+from exactring.compat.reader_options import unquotes_exclusion_files
 from exactring.datasets.manifest import RESERVED_CATEGORY_COUNT, PercentMode
 from exactring.datasets.stored_keys import MAX_EXCLUDED_VALUE_COUNT, check_value_count
 from exactring.errors import InputError
@@ -175,8 +176,9 @@ def run_prepare(
     as_json: JsonOption = False,
 ) -> None:
     """Encode Parquet or CSV files as a dataset, and print the inferred column types."""
-    # Without --preprocessing, format 1 implies reader version 1.
-    removes_quotes = reader_version > 3 and (format_version != 1 or preprocessing is not None)
+    removes_quotes = unquotes_exclusion_files(
+        reader_version, format_version, preprocessing is not None
+    )
     filters = _parse_filters(exclude_value, exclude_file, exclude_range, removes_quotes)
     options = PrepareOptions(
         label=_read_stored_label(preprocessing) if label is None else label,

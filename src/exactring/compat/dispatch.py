@@ -7,6 +7,7 @@ import dataclasses
 import os
 from pathlib import Path
 
+from exactring.compat.reader_options import resolve_dialect
 from exactring.compat.readers.original import OriginalDataset
 from exactring.compat.readers.schema_conversion import convert_notation
 from exactring.compat.readers.version_rules import LAST_FORMAT_VERSION, LAST_READER_VERSION
@@ -21,7 +22,7 @@ from exactring.ingest import prepare
 from exactring.ingest.encode.encoder import get_feature_kinds
 from exactring.ingest.encode.new_rows import InputEncoder
 from exactring.ingest.fit.vocabularies.stored import StoredVocabularies
-from exactring.ingest.options import Dialect, PrepareOptions, resolve_dialect
+from exactring.ingest.options import Dialect, PrepareOptions
 from exactring.ingest.parent import ParentPackage
 from exactring.ingest.parent_files import ParentFiles
 from exactring.ingest.rebuild.verifier import RebuildVerifier

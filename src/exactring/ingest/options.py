@@ -5,7 +5,7 @@ import functools
 import itertools
 import math
 from collections.abc import Iterable, Mapping, Sequence, Set
-from dataclasses import dataclass, field, fields, replace
+from dataclasses import dataclass, field, fields
 from numbers import Number
 from pathlib import Path
 from typing import Any
@@ -42,7 +42,7 @@ class Dialect:
     # Whether a note with as many fields as the header keeps a global index. None: only with
     # excluded_rows, whose indices may count it.
     keeps_padded_notes: bool | None = None
-    reader_version: int = DEFAULT_READER_VERSION  # others rebuild datasets; see docs/guides/data.md
+    reader_version: int = DEFAULT_READER_VERSION  # see docs/compatibility.md for the others
     reads_bytes_as_uuids: bool = False  # `rebuild` sets it for files that lost that Parquet type
     text_byte_columns: tuple[str, ...] = ()  # the exceptions to reads_bytes_as_uuids
 
@@ -200,17 +200,6 @@ class PrepareOptions:
             for name in names:
                 if (other := roles.setdefault(normalize_name(name), option)) != option:
                     raise InputError(f"column {name!r} is given to both {other} and {option}")
-
-
-def resolve_dialect(dialect: Dialect | None, options: PrepareOptions) -> Dialect:
-    """Return dialect with the defaults that follow from options."""
-    dialect = dialect or Dialect()
-    if options.format_version == 1 and options.preprocessing is None:
-        dialect = replace(dialect, reader_version=1)
-    if dialect.keeps_padded_notes is None:
-        keeps_notes = bool(options.excluded_rows) or dialect.reader_version == 1
-        dialect = replace(dialect, keeps_padded_notes=keeps_notes)
-    return dialect
 
 
 def convert_to_builtin(value: Any) -> Any:

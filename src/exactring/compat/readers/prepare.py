@@ -9,6 +9,7 @@ import msgspec
 from msgspec import UNSET
 from msgspec.structs import replace
 
+from exactring.compat.reader_options import resolve_dialect
 from exactring.compat.readers.checkpoints import Checkpoints
 from exactring.compat.readers.fitting.diagnosis import diagnose_input
 from exactring.compat.readers.fitting.fit import FittedColumns, fit_columns
@@ -48,7 +49,7 @@ from exactring.ingest.fit.checks.label_leaks import report_label_leaks
 from exactring.ingest.fit.labels import check_classes
 from exactring.ingest.fit.weight_rounding import WeightRounding
 from exactring.ingest.lineage import build_lineage, write_lineage
-from exactring.ingest.options import Dialect, PrepareOptions, normalize_name, resolve_dialect
+from exactring.ingest.options import Dialect, PrepareOptions, normalize_name
 from exactring.ingest.plan.duplicate_files import check_duplicate_files
 from exactring.ingest.prepare import PrepareResult
 from exactring.ingest.sources.chunk import CellError
