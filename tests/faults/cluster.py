@@ -9,7 +9,7 @@ from tests.faults import faults
 from tests.faults.handover_audit import count_fewest_copies
 from tests.faults.hosts import IsolatedNetwork, LoopbackNetwork
 from tests.faults.processes import PRODUCT, run_command
-from tests.faults.scenario import RUN_OPTIONS, Scenario
+from tests.faults.scenario import RUN_OPTIONS, Scenario, override_options
 from tests.faults.traffic import append_event
 from tests.support.etcd_servers import build_etcd_command
 
@@ -154,13 +154,8 @@ class Cluster(Scenario):
             addresses = map(self.network.get_address, self.etcd_members)
             endpoints = ",".join(f"{address}:{ETCD_CLIENT_PORT}" for address in addresses)
             command += ["--store", f"etcd://{endpoints}"]
-        return [
-            *command,
-            *RUN_OPTIONS,
-            *self.recompute_options,
-            *self.options,
-            *self.credential_options,
-        ]
+        command += [*RUN_OPTIONS, *self.recompute_options, *self.credential_options]
+        return override_options(command, self.options)
 
     def _build_worker_command(self, host, address, directory):
         command = [*self.product_command, "worker", "--coordinator", self.urls, "--machine", host]

@@ -22,6 +22,16 @@ RUN_OPTIONS = ("--failure-timeout", FAILURE_TIMEOUT_S, "--save-interval", 0.2)
 LOG_TAIL_LINES = 15
 
 
+def override_options(command, options):
+    """Append options, and drop each "--name value" of command whose name they repeat."""
+    command = list(command)
+    for name in options:
+        if str(name).startswith("--") and name in command:
+            index = command.index(name)
+            del command[index : index + 2]
+    return [*command, *options]
+
+
 class Scenario:
     def __init__(self, directory, references, workload, network, min_workers=1):
         self.directory = directory
