@@ -2,6 +2,7 @@
 
 import pytest
 
+from exactring.errors import InputError
 from exactring.ingest.options import Dialect
 from tests.support.exclusions import exclude_values
 from tests.support.ingest.exact_exclusions import format_table, select_rows
@@ -22,6 +23,10 @@ def test_week_without_a_weekday_is_its_first_day(preparer, date_format, weeks, d
     options = {"date_format": date_format, "earliest_year": 1930}
     expected = preparer.prepare_text(format_table(days)).dataset_hash
     assert preparer.prepare_text(format_table(weeks), **options).dataset_hash == expected
+    for week in (week for week in weeks if week.endswith("-01")):  # it may also be a month
+        with pytest.raises(InputError, match="ambiguous about day, week and month"):
+            select_rows(preparer, weeks, exclude_values("id", week), **options)
+    options["date_format"] = f"id={date_format}"
     for index, week in enumerate(weeks):
         assert select_rows(preparer, weeks, exclude_values("id", week), **options) == [index]
         assert select_rows(preparer, days, preprocessing=preparer.output) == [index]
