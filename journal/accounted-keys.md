@@ -80,4 +80,4 @@ ISO date excludes keeps its embedding row if the input has no such row and is no
 
 Three shared scripts flip a byte of the base64 digests in a lineage, which no longer has them, so their set-up fails: `preprocessing_ignores_checksums`,
 `altered_lineage_drops_exclusion` and `damaged_lineage_drops_exclusion`. `test_weekly_bundles.py` damages a bundle's lineage and table, and
-`tests/cluster/test_run_blobs.py` covers the copies in runs and backups.
+`tests/cli/test_job_edits.py` the lineage of a run.
