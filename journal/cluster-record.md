@@ -38,13 +38,14 @@ A tombstone is handled alike.
 
 `tests/model_check/cluster_model.py` has two runs whose leaders use any machine at any time, with an empty store or any earlier record. It calls the product's functions for heads, lists and adoptions.
 It checks that no electable leader has a lower step than a published one, and that an adopted run needs no machine besides the listing record's voters.
-The search is exhaustive for three machines, one election and two records. Longer histories are sampled: 16 transitions on four machines. Tombstones and disk faults are not in this model.
+The search is exhaustive for three machines, one election and two records (7,903 states), and for four machines with atomic records of two voters. Longer histories are sampled: 16 transitions on four machines. Tombstones and disk faults are not in this model.
 
-The sampled histories fail, as they should, if an adoption has no readers or no predecessors, if the list is ignored, or if a promise binds only one run.
+I expected sampling to catch weakened rules, but 300 histories passed without an adoption's readers, and without its predecessors. The search on four machines fails without
+either, if the list is ignored, and if a promise binds only one run.
 
 ## Cost
 
 - As JSON, an adopted run takes 345 bytes of each record once it is exported, and 1,362 before, with 15 voters. A tombstone takes 620, and 16 are kept. A run that is not adopted takes 2,379.
 - No vote moves without a leader, as for the current run.
-- If a voter of R is lost before the adoption, R keeps its old voters until that one is retired. The second protocol moved the other votes singly. The status names the machine.
+- If a voter of R is lost before the adoption, R keeps its old voters until that one is retired. The second protocol moved the other votes singly. The status names the machine. Until then, the other voters of an unexported R exit with 6.
 - A machine that arrives with a higher epoch from another run costs one change of term.

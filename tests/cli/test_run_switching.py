@@ -244,6 +244,30 @@ def test_inactive_run_resumes_without_a_store_after_two_replacements_of_all_mach
 
 
 @pytest.mark.slow
+def test_voters_of_an_inactive_run_are_released_only_after_its_lost_voter_is_retired(
+    tmp_path, weeks
+):
+    machines, first = weeks.start_machines(names="abc"), write_job_file(tmp_path / "1.toml")
+    weeks.run_week(first, "first", "--until-step", 5, "--min-workers", 3)
+    machines.pop().kill()
+    second = write_job_file(tmp_path / "2.toml", 10**6, seed=2)
+    with weeks.start_week(second, "second", "--failure-timeout", 2):
+        weeks.start_machines(names="de")
+        wait_for_status(weeks.url, lambda status: status.saved_step and status.worker_count == 4)
+        machines[0].terminate()
+        assert machines[0].wait(TIMEOUT_S) == 6
+        machines[:1] = weeks.start_machines(names="a")
+        wait_for_status(weeks.url, lambda s: s.worker_count == 4 and "until c " in (s.reason or ""))
+        run_command("retire", weeks.url, "c")
+        for machine in machines:
+            machine.terminate()
+        assert [machine.wait(TIMEOUT_S) for machine in machines] == [0, 0]
+    with weeks.start_week(first, "first-with-a-lost-store", "--until-step", 5):
+        status = wait_for_status(weeks.url, lambda status: status.saved_step is not None)
+    assert (status.run_id, status.saved_step) == (describe_runs(tmp_path / "c").current.run_id, 5)
+
+
+@pytest.mark.slow
 def test_released_machine_does_not_connect_again(tmp_path, weeks):
     program = f"""
 import asyncio, pathlib

@@ -69,7 +69,8 @@ def test_machine_that_switches_after_sigterm_hands_over(tmp_path, weeks, monkeyp
     with weeks.start_week(write_job_file(tmp_path / "2.toml", seed=2), "second"):
         wait_for_status(weeks.url, lambda status: status.state == "finished")
         monkeypatch.setattr(commands, "COMMAND", [sys.executable, "-c", EARLY_SIGTERM_PROGRAM])
-        assert weeks.start_machines(*OPTIONS, names="a")[0].wait(TIMEOUT_S) == 0
+        # It keeps its vote in the first run, whose other voter is down.
+        assert weeks.start_machines(*OPTIONS, names="a")[0].wait(TIMEOUT_S) == 6
     for name in "cd":
         assert list((tmp_path / name).glob("runs/*/checkpoints/step-*12/*.chunks"))
     paths = tmp_path.glob("[cd]/runs/*")

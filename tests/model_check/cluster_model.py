@@ -44,9 +44,13 @@ class State(NamedTuple):
 
 
 class ClusterModel:
-    """voter_indices has the initial voters of each run. Neither run knows of the other yet."""
+    """voter_indices has the initial voters of each run. Neither run knows of the other yet.
 
-    def __init__(self, machine_count, voter_indices, election_count, record_count):
+    With is_atomic, each record has two voters, and is published in one transition or not written.
+    """
+
+    def __init__(self, machine_count, voter_indices, election_count, record_count, is_atomic=False):
+        self._is_atomic = is_atomic
         self._machine_count, self._voter_indices = machine_count, voter_indices
         self._leader_count, self._record_count = 2 + election_count, record_count
         self._choose_head = functools.cache(_choose_head)  # tests replace the rules
@@ -84,7 +88,7 @@ class ClusterModel:
         elections, writes = list(self._list_elections(state)), list(self._list_writes(state))
         if not writes or random.random() < 0.3:
             return random.choice(elections)[1]  # all machines together always find a head
-        weights = [4 ** len(arguments[-1]) for arguments in writes]
+        weights = [10 if indices == members else 1 for *_, members, indices in writes]
         [arguments] = random.choices(writes, weights)
         return random.choice(list(self._write_record(state, *arguments)))[1]
 
@@ -112,7 +116,8 @@ class ClusterModel:
             reachable = [i for i, disk in enumerate(state.disks) if can_promise(disk, leader)]
             subsets = _list_subsets(reachable)
             for member_indices, indices in itertools.product(subsets, subsets):
-                if len(member_indices) >= 2:
+                is_complete = len(member_indices) == 2 and set(indices).issuperset(member_indices)
+                if is_complete or (len(member_indices) >= 2 and not self._is_atomic):
                     heard = tuple(sorted({*member_indices, *indices}))
                     for heard_indices in dict.fromkeys((heard, tuple(reachable))):
                         yield leader, heard_indices, member_indices, indices
@@ -135,7 +140,8 @@ class ClusterModel:
         )
         state = _update_disks(state, run_index, indices, record=record)
         state = state._replace(record_count=state.record_count + 1)
-        yield ("write", *action), _replace_leader(state, leader._replace(head=record))
+        if not self._is_atomic:
+            yield ("write", *action), _replace_leader(state, leader._replace(head=record))
         stored_on = _list_machines(run_index, indices)
         missing = (quorum.find_missing_writers(item, stored_on, ()) for item in predecessors)
         if any(missing) or not set(indices).issuperset(member_indices):
@@ -145,7 +151,8 @@ class ClusterModel:
         runs = tuple(adoption.finish_adoption(run, stored_on, ()) for run in leader.runs)
         leader = leader._replace(head=record, memberships=(members,), runs=runs)
         state = _replace_leader(state, leader)._replace(publications=(*state.publications, record))
-        yield ("publish", *action), state
+        if not self._is_atomic:
+            yield ("publish", *action), state
         state = _update_disks(state, run_index, indices, published=record)
         self._check_adopted_runs(state, record, member_indices)
         yield ("publish and mark", *action), state

@@ -120,6 +120,11 @@ class RetainedRun(Struct, frozen=True, kw_only=True, omit_defaults=True):
     def is_adopted(self) -> bool:
         return not self.members
 
+    @property
+    def needs_voters(self) -> bool:
+        """Whether no bundle is known to have the run."""
+        return bool(self.holders) and self.deletion is None
+
 
 class CommitRecord(Struct, frozen=True, kw_only=True):
     run_id: str

@@ -49,6 +49,11 @@ def expand_runs(record: CommitRecord, published: CommitRecord | None) -> list[Re
     return [expand_run(run) if run.is_adopted else run for run in record.retained_runs]
 
 
+def list_unmoved_voters(runs: Iterable[RetainedRun]) -> set[str]:
+    """Return the disk ids of the voters of the runs that are neither adopted nor exported."""
+    return {member.disk_id for run in runs if run.needs_voters for member in run.members}
+
+
 def merge_runs(
     runs: Iterable[RetainedRun], deletions: Mapping[str, DeletedRun] | None = None
 ) -> tuple[RetainedRun, ...]:

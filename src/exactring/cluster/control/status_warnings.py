@@ -38,7 +38,7 @@ def _describe_blocked_adoption(term: TermState) -> str | None:
         return None
     for run in term.discovery.catalog.runs:
         names = {m.name for m in run.members if m.name not in term.roster.machines}
-        if names and run.holders:
+        if names and run.needs_voters:
             return (
                 f"the votes of the inactive run {run.run_id} cannot move until "
                 f"{format_names(sorted(names))} return or are retired"

@@ -14,7 +14,7 @@ from exactring.storage.commit_record import (
     Membership,
     RetainedRun,
 )
-from exactring.storage.retained_runs import expand_runs, merge_runs
+from exactring.storage.retained_runs import expand_runs, list_unmoved_voters, merge_runs
 
 
 class RunCatalog:
@@ -69,6 +69,10 @@ class RunCatalog:
     def list_unadopted_voters(self) -> list[MachineId]:
         runs = (run for run in self.runs if not run.is_adopted)
         return [m for run in runs for members in (run.members, *run.predecessors) for m in members]
+
+    def has_unmoved_vote(self, machine: MachineId) -> bool:
+        disk_ids = self._other_disk_ids.get(machine.disk_id, frozenset())
+        return not disk_ids.isdisjoint(list_unmoved_voters(self.runs))
 
     def propose_runs(self, memberships: Collection[Membership]) -> tuple[RetainedRun, ...]:
         """Return the list for a record that needs write quorums of memberships."""

@@ -271,8 +271,9 @@ class Handover:
         assert self._state.publisher is not None
         voters = set(itertools.chain(*self._state.publisher.list_memberships()))
         for worker in [worker for machine in machines for worker in machine.workers.values()]:
-            release = protocol.Release(is_handed_over=worker.hello.machine not in voters)
-            self._context.send(worker.connection_id, release)
+            machine_id, catalog = worker.hello.machine, self._state.discovery.catalog
+            has_vote = machine_id in voters or catalog.has_unmoved_vote(machine_id)
+            self._context.send(worker.connection_id, protocol.Release(is_handed_over=not has_vote))
             self._roster.disconnect(worker)
         self._context.log("handover_finished", machines=[machine.id.name for machine in machines])
 

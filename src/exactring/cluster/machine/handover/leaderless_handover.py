@@ -15,7 +15,8 @@ from exactring.cluster.network.credentials import load_tls_contexts
 from exactring.cluster.settings import WorkerSettings
 from exactring.storage.directories.history import HistoryStore
 from exactring.storage.directories.run_switch import is_switch_requested
-from exactring.storage.directories.stored_runs import is_run_exported
+from exactring.storage.directories.stored_runs import describe_runs, is_run_exported
+from exactring.storage.retained_runs import list_unmoved_voters
 
 
 def run_leaderless_handover(settings: WorkerSettings, supervisor: SupervisorLink) -> NoReturn:
@@ -34,7 +35,7 @@ def run_leaderless_handover(settings: WorkerSettings, supervisor: SupervisorLink
 def has_vote(directory: Path) -> bool:
     """Return whether a stored record names this disk as a voter; True if that is unknown.
 
-    The current run's record supersedes those of the inactive runs.
+    The current run's record supersedes those of the inactive runs, whose voters it lists.
     """
     with suppress(OSError):
         for path in map_run_directories(directory):
@@ -45,7 +46,9 @@ def has_vote(directory: Path) -> bool:
             disk_id = store.read_disk_id()
             is_voter = any(m.disk_id == disk_id for record in records for m in record.members)
             if records and path == directory:
-                return is_voter
+                disk_ids = describe_runs(directory).votes.disk_ids
+                unmoved = list_unmoved_voters(records[0].retained_runs)
+                return is_voter or not unmoved.isdisjoint(disk_ids)
             if is_voter and not is_run_exported(path):
                 return True
         return is_switch_requested(directory)  # its records may be between two directories
