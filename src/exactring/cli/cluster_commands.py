@@ -207,7 +207,8 @@ def run_coordinator(
 
 def run_worker(
     coordinator_urls: Annotated[
-        str, Option("--coordinator", metavar="URL[,URL...]", help="All coordinators.")
+        list[str],
+        Option("--coordinator", metavar="URL[,URL...]", help="All coordinators. Repeatable."),
     ],
     data_directory: Annotated[
         Path, Option("--data-dir", metavar="DIR", help="This machine's chunks and ledger.")
@@ -260,7 +261,7 @@ def run_worker(
 
     check_outside_bundles(data_directory.resolve().parent, f"--data-dir {data_directory}")
     configure_logging("supervisor")
-    urls = parse_coordinator_urls(coordinator_urls, credentials is not None)
+    urls = parse_coordinator_urls(",".join(coordinator_urls), credentials is not None)
     host, port = parse_listen_address(listen or ("*:0" if credentials else "127.0.0.1:0"))
     run_supervisor(
         WorkerSettings(

@@ -34,7 +34,7 @@ def parse_coordinator_urls(text: str, has_credentials: bool) -> tuple[str, ...]:
             raise InputError(f"coordinator URL {item} needs --credentials")
         default_port = 443 if parts.scheme == "https" else 80
         urls.append(format_url(parts.hostname, parts.port or default_port, has_credentials))
-    return tuple(urls)
+    return tuple(dict.fromkeys(urls))
 
 
 def split_url(url: str) -> SplitResult:
