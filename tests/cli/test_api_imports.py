@@ -51,3 +51,11 @@ def test_default_decimal_context_changes_no_result(tmp_path, expected, has_trap)
 
 def test_api_is_imported_after_the_main_thread_has_returned(tmp_path, expected):
     assert run_script(tmp_path, LATE_THREAD) == expected
+
+
+def test_a_coordinator_starts_without_pyarrow():
+    code = (
+        "import sys, exactring.cli.main, exactring.cluster.coordinator.server, "
+        "exactring.audit.run_settings; print('pyarrow' in sys.modules)"
+    )
+    assert subprocess.check_output([sys.executable, "-c", code], text=True) == "False\n"

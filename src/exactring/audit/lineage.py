@@ -16,7 +16,7 @@ from exactring.datasets.stored_lineage import (
 )
 from exactring.errors import MismatchError
 from exactring.ingest.options import normalize_name
-from exactring.ingest.rebuild.claims import decode_exclusion_options
+from exactring.ingest.rebuild.exclusion_options import decode_exclusion_options
 from exactring.job.spec import MAX_INDEX, Job, JobPaths
 from exactring.numerics.sampling.excluded_records import ExcludedRecords, collect_excluded_records
 from exactring.saved_state.bundle import PREPROCESSING_NAME, Bundle

@@ -18,12 +18,12 @@ from exactring.ingest.options import Dialect, normalize_name
 from exactring.ingest.rebuild.claims import (
     Claims,
     count_rows,
-    decode_exclusion_options,
     describe_substitute,
     describe_unchecked_column,
     keep_blank_rows,
     list_dialects,
 )
+from exactring.ingest.rebuild.exclusion_options import decode_exclusion_options
 from exactring.ingest.rebuild.pairing import PairedSource, Pairing
 
 # A lineage without these keys is from reader version 1, and each of its lines was a record.

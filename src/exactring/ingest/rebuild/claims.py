@@ -20,7 +20,6 @@ from exactring.ingest.sources.binary_uuids import list_byte_columns
 from exactring.ingest.sources.listing import Source
 from exactring.ingest.sources.request import ReadRequest
 from exactring.ingest.sources.source_reader import split_source
-from exactring.job.spec import Index
 from exactring.numerics.sampling.excluded_records import ExcludedRecords
 
 _MAX_UUID_READING_COUNT = 15  # every choice for four columns
@@ -28,18 +27,6 @@ _MAX_UUID_READING_COUNT = 15  # every choice for four columns
 
 class FalseLineageError(MismatchError):
     """The rows have the dataset hash and contradict the lineage, so no other pairing can help."""
-
-
-class RecordedFilter(msgspec.Struct, frozen=True):
-    column: str
-    value_count: int | None = None
-
-
-class ExclusionOptions(msgspec.Struct, frozen=True):
-    """The options of a DatasetLineage that `rebuild` checks instead of repeating."""
-
-    excluded_rows: list[tuple[Index, Index]] | str = ""  # earlier releases stored an array as text
-    excluded_filters: tuple[RecordedFilter, ...] = ()
 
 
 class Claims(NamedTuple):
@@ -52,13 +39,6 @@ class Claims(NamedTuple):
     excluded: ExcludedRecords  # by `prepare`
     skipped: ExcludedRecords  # by `prepare` or the job
     has_job_exclusions: bool
-
-
-def decode_exclusion_options(lineage: DatasetLineage) -> ExclusionOptions:
-    try:  # not strictly, because earlier releases stored a NumPy integer as its text
-        return msgspec.convert(lineage.options, ExclusionOptions, strict=False)
-    except msgspec.ValidationError as error:
-        raise MismatchError(f"{LINEAGE_NAME} has invalid options: {error}") from error
 
 
 def decode_options(

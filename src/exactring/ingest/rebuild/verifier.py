@@ -28,12 +28,12 @@ from exactring.ingest.rebuild.claims import (
     build_retained_error,
     build_unerased_error,
     count_rows,
-    decode_exclusion_options,
     describe_substitute,
     describe_unchecked_column,
     keep_blank_rows,
     list_dialects,
 )
+from exactring.ingest.rebuild.exclusion_options import decode_exclusion_options
 from exactring.ingest.rebuild.pairing import Pairing
 from exactring.ingest.rebuild.record_indices import RecordLocator, SourceLayout
 
