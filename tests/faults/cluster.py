@@ -91,7 +91,9 @@ class Cluster(Scenario):
             }
             build_command = builders[host.partition("-")[0]]
             address, directory = self.network.get_address(host), self.directory / host / "data"
-            self.start_process(host, host, [*build_command(host, address, directory), *options])
+            self.start_process(
+                host, host, override_options(build_command(host, address, directory), options)
+            )
 
     def wait_for_all_machines(self):
         """Wait until every worker of every started machine trains and saves."""
