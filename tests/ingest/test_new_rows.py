@@ -90,8 +90,16 @@ def test_lineage_has_the_files_and_options_but_no_excluded_value(preparer):
             "name": str(path),
             "byte_count": len(content),
             "sha256": hashlib.sha256(content).hexdigest(),
+            "row_count": 400,
+            "records": [0, 400],
+            "included_count": 400 - TRAINING["city"].count("New York"),
         },
-        {"name": "table 2", "row_count": 200},
+        {
+            "name": "table 2",
+            "row_count": 200,
+            "records": [400, 600],
+            "included_count": 200 - HOLDOUT["city"].count("New York"),
+        },
     ]
     assert (lineage["dataset_hash"], lineage["options"]["ignore"]) == (
         result.dataset_hash,
@@ -99,7 +107,7 @@ def test_lineage_has_the_files_and_options_but_no_excluded_value(preparer):
     )
     assert "New York" not in text
     preparer.prepare_inputs(path, format_version=1)
-    assert [item.name for item in preparer.output.glob("*.json")] == ["manifest.json"]
+    assert {item.stem for item in preparer.output.glob("*.json")} == {"manifest", "checksums"}
 
 
 def test_key_hashes_equal_the_specification():
