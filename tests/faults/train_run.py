@@ -6,7 +6,7 @@ import signal
 
 from tests.faults.hosts import LoopbackNetwork
 from tests.faults.processes import TIMEOUT_S
-from tests.faults.scenario import RUN_OPTIONS, Scenario
+from tests.faults.scenario import RUN_OPTIONS, Scenario, override_options
 from tests.support.waiting import wait_until
 
 
@@ -18,7 +18,8 @@ class TrainRun(Scenario):
     def start(self, worker_count, *options, environment=None):
         """Start or resume the run. Later options override RUN_OPTIONS."""
         command = [*self.product_command, "train", self.job_path, "--run-dir", self.run_directory]
-        options = ["--workers", worker_count, *RUN_OPTIONS, *self.recompute_options, *options]
+        defaults = ["--workers", worker_count, *RUN_OPTIONS, *self.recompute_options]
+        options = override_options(defaults, options)
         self.log_fault(f"train {' '.join(map(str, options))}")
         self.start_process("train", "hub", command + options, environment)
         train = self.processes["train"]
