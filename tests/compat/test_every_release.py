@@ -59,7 +59,7 @@ def test_scores_and_metrics_are_unchanged(expected):
     ],
 )
 def test_the_documented_float_model_examples_give_the_same_scores(expected, script):
-    """script has the Python examples of that release's docs/guides/audit.md."""
+    """script has the Python examples of that release's docs/audit.md."""
     pytest.importorskip("onnxruntime")
     torch = pytest.importorskip("torch")
     shutil.copy("loans.csv", "applications.csv")

@@ -18,7 +18,7 @@ from tests.support.bundles import train_and_export
 from tests.support.commands import run_command
 from tests.support.loan_runs import build_loans
 
-DOCUMENT = Path(__file__).parents[2] / "docs" / "guides" / "audit.md"
+DOCUMENT = Path(__file__).parents[2] / "docs" / "reference" / "float-export.md"
 TOLERANCE = 1e-6  # of a probability: the float32 sigmoid
 
 

@@ -104,7 +104,7 @@ class ColumnFilter:
 
 @dataclass(frozen=True, kw_only=True)
 class PrepareOptions:
-    """What `prepare` makes of the rows; docs/guides/data.md describes each option."""
+    """What `prepare` makes of the rows; docs/reference/commands.md describes each option."""
 
     label: str
     positive_labels: Sequence[str] = ()

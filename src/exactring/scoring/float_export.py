@@ -1,4 +1,4 @@
-"""The saved model in float32, for other runtimes. docs/guides/audit.md describes both formats."""
+"""The saved model in float32, for other runtimes (docs/reference/float-export.md)."""
 
 import json
 from pathlib import Path

@@ -1,4 +1,4 @@
-"""From the evidence of each source to its notation (docs/guides/data.md has the rules)."""
+"""From the evidence of each source to its notation (docs/reference/values.md has the rules)."""
 
 from collections import defaultdict
 from collections.abc import Iterable, Iterator

@@ -1,1 +1,1 @@
-"""A replay whose intervals between checkpoints run side by side (docs/guides/audit.md)."""
+"""A replay whose intervals run side by side (docs/guides/parallel-replay.md)."""
