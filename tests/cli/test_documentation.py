@@ -90,6 +90,17 @@ def test_relative_links_resolve(path):
         assert not anchor or anchor in list_anchors(target), link
 
 
+def test_known_issues_and_expected_failures_correspond():
+    text = "".join(read_prose(ROOT / "docs" / x) for x in ("known-issues.md", "compatibility.md"))
+    documented = set(re.findall(r"\]\(\.\./(tests/\S+?\.py)\)", text))
+    marked = {
+        str(path.relative_to(ROOT))
+        for path in ROOT.glob("tests/**/*.py")
+        if re.search(r"mark\.xfail", path.read_text())
+    }
+    assert documented == marked
+
+
 def test_the_quick_tests_exist():
     names = (ROOT / "tests/quick.txt").read_text().split()
     assert "tests/faults/test_crashes.py" in names
