@@ -74,13 +74,30 @@ def test_blobs_of_a_replaced_revision_are_deleted_everywhere(tmp_path):
     assert count_next_exclusions(tmp_path, backup, "next") == 20
 
 
-def test_handover_copies_the_blobs_and_replaces_a_damaged_one(create_directories):
-    leaver, *others = create_directories([None] * 3)
-    source, job = HistoryStore(leaver.path), build_job()
+def store_history_with_list(source):
+    job = build_job()
     lineage_hash, list_hash = (source.blobs.add_blob(bytes(size)) for size in (1, 2 * PART_BYTES))
     history = build_history(job, build_ledger(job))
     record = replace(history.record, lineage_hash=lineage_hash, exclusion_hashes=(list_hash,))
     source.store_published(replace(history, record=record))
+    return lineage_hash, list_hash
+
+
+def test_handover_prefers_the_machines_that_have_the_list(create_directories):
+    leaver, *others = create_directories([None] * 5)
+    for machine in leaver, *others:
+        _, list_hash = store_history_with_list(HistoryStore(machine.path))
+    paths = [HistoryStore(other.path).blobs.get_path(list_hash) for other in others[:2]]
+    for path in paths:
+        path.unlink()
+    sender = CopySender(leaver.path, None)
+    assert sender.confirm_copies([other.peer for other in others], TIMEOUT_S).is_complete
+    assert not any(path.exists() for path in paths)
+
+
+def test_handover_copies_the_blobs_and_replaces_a_damaged_one(create_directories):
+    leaver, *others = create_directories([None] * 3)
+    lineage_hash, list_hash = store_history_with_list(source := HistoryStore(leaver.path))
     for _ in range(2):
         sender = CopySender(leaver.path, None)
         assert sender.confirm_copies([other.peer for other in others], TIMEOUT_S).is_complete

@@ -99,7 +99,7 @@ class Coordinator(Process):
                     if isinstance(message, protocol.Commit):
                         self._world.proposals.append(message.record)
                     if isinstance(message, protocol.StoreFilePart):
-                        message = replace(message, content=self.blobs[message.file_hash])
+                        message = replace(message, content=self.read_part(message))
                     self._record_stop_generation(message)
                     self.connections[connection_id].send_to_worker(message)
                 case events.Close(connection_id) if connection_id in self.connections:
@@ -123,6 +123,9 @@ class Coordinator(Process):
                     self._world.log(self.host, "resigned", reason)
                     self._end_term()
                     return
+
+    def read_part(self, request):
+        return self.blobs[request.file_hash]
 
     def _load_blobs(self, leader, action):
         if (part := action.part) and hash_content(part.content) == part.file_hash:

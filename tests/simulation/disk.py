@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from exactring.cluster import protocol
 from exactring.cluster.chunk_listing import encode_listing
 from exactring.cluster.consensus.acceptance import accepts_commit, find_commit_defect
+from exactring.storage.blob_store import PART_BYTES
 from exactring.storage.checkpoints.manifest import hash_manifest
 from exactring.storage.commit_record import find_first_missing_step
 
@@ -28,7 +29,8 @@ class Disk:
         self.state = protocol.MachineState()
         self.job, self.entries, self.manifests = None, [], {}
         self.jobs = {}  # by hash: every revision that it has stored
-        self.files = {}  # the revision files by hash; each has one part
+        self.files = {}  # the last part of each blob, by hash
+        self.part_counts = {}  # of the blobs that lack their last part
         self.chunks = {}  # step -> chunk indices
 
     def take_snapshot(self):
@@ -64,7 +66,9 @@ class Disk:
                 self.state = replace(state, published=state.record)
                 if request.frees_checkpoints:
                     self.delete_checkpoints(state.record.retention)
-            case protocol.StoreFilePart(file_hash, 0, content):
+            case protocol.StoreFilePart(file_hash, index, content) if len(content) == PART_BYTES:
+                self.part_counts = self.part_counts | {file_hash: index + 1}
+            case protocol.StoreFilePart(file_hash, _, content):
                 self.files = self.files | {file_hash: content}
             case protocol.ReadFilePart(file_hash, 0):
                 return [protocol.FilePart(self.files.get(file_hash, b""))]
@@ -79,6 +83,7 @@ class Disk:
                 self.state,
                 manifest_hashes=hashes,
                 file_hashes=tuple(self.files),
+                partial_part_counts=self.part_counts,
                 listing=listing,
                 free_byte_count=self.free_byte_count,
                 step_byte_counts=self.count_step_bytes(),

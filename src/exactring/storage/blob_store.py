@@ -187,6 +187,10 @@ class BlobStore:
             sync_directory(self.directory)  # a writer may have died after its rename
         return tuple(hashes)
 
+    def list_stored_hashes(self) -> frozenset[str]:
+        """Return those of the complete files, without verifying them."""
+        return frozenset(name for name, path in self._list_files() if path.name == name)
+
     def count_partial_parts(self) -> dict[str, int]:
         """Return the number of stored parts of each blob that lacks its last one."""
         counts = {}

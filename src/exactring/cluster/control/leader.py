@@ -336,6 +336,8 @@ class Leader:
             self._discovery.request_promises()
         context.is_pass_due = False
         self._announce_state()
+        if state.publisher and not self.is_done:
+            state.publisher.copy_lists()  # last, so that nothing above waits for a further copy
         if self._needs_longer_ledger():
             context.actions.append(events.Resign("a machine has a longer copy of the ledger"))
         else:

@@ -24,6 +24,7 @@ class RunListing(Struct, frozen=True):
     disk_id: str = ""  # of the machine in that run
     promise: tuple[Natural, str] = (0, "")
     deleted_step: Natural | None = None  # the last one, if the machine has deleted the run
+    blob_hashes: frozenset[str] = frozenset()  # unverified
 
 
 class ListingRequest(Struct, frozen=True, tag=True):

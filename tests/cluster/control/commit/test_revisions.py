@@ -4,12 +4,11 @@ import dataclasses
 import itertools
 import random
 from pathlib import Path
-from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
 
-from exactring.cluster.control.commit.blob_transfer import build_store_request, list_required_blobs
+from exactring.cluster.control.commit.blob_transfer import build_store_request
 from exactring.cluster.control.commit.revisions import (
     add_converted_hashes,
     cache_exclusion_hashes,
@@ -35,7 +34,6 @@ from exactring.storage.commit_record import (
     Failure,
     History,
     LostHead,
-    MachineId,
     hash_content,
 )
 from tests.support.jobs import build_job
@@ -217,21 +215,3 @@ def test_voter_receives_a_file_in_parts_and_again_after_damage(tmp_path, part_co
         assert build_store_request(store.read_machine_state(), [file_hash]) is None
         assert b"".join(store.blobs.read_part(file_hash, index) for index in range(3)) == content
         (tmp_path / "history/revisions" / file_hash).write_bytes(content[::-1])
-
-
-@pytest.mark.parametrize("seed", range(20))
-def test_three_voters_have_the_lists_of_keys_and_all_have_the_lineage(seed):
-    generator, list_hash, lineage_hash = random.Random(seed), "1" * 64, "2" * 64
-    members = [MachineId(str(index), str(index)) for index in range(generator.randint(2, 15))]
-    holders = generator.sample(members, generator.randrange(len(members)))
-    stored = {member: {list_hash} if member in holders else set() for member in members}
-    fields = {"lineage_hash": lineage_hash, "exclusion_hashes": (list_hash,)}
-    history = build_history([JOB], 4, members=tuple(members), **fields)
-    machines = {m: SimpleNamespace(state=SimpleNamespace(file_hashes=stored[m])) for m in members}
-    for member in generator.sample(members, len(members)):
-        stored[member].update(
-            list_required_blobs(member, history, SimpleNamespace(find_machine=machines.get))
-        )
-    assert all(lineage_hash in hashes for hashes in stored.values())
-    expected_count = max(len(holders), min(3, len(members)))
-    assert sum(list_hash in hashes for hashes in stored.values()) == expected_count

@@ -1,33 +1,45 @@
 """Moving a run's blobs between the coordinator's store and the voters, one part per request."""
 
-from collections.abc import Collection, Iterable
+import itertools
+import math
+from collections.abc import Collection, Iterable, Sequence
 
 from exactring.cluster import protocol
+from exactring.cluster.control.commit.voters import map_domains
 from exactring.cluster.control.context import Context
+from exactring.cluster.control.copies.placement import MIN_HOLDER_COUNT
+from exactring.cluster.control.copies.zones import Domain
 from exactring.cluster.control.events import BlobsLoaded, LoadBlobs
 from exactring.cluster.control.roster import Machine, Roster
 from exactring.storage.blob_store import PART_BYTES
-from exactring.storage.commit_record import History, MachineId, list_revision_blobs
+from exactring.storage.commit_record import CommitRecord, History, MachineId, list_revision_blobs
 
-# A list of keys can have gigabytes, and publication waits for its transfer.
-LIST_COPY_COUNT = 3
+LIST_COPY_COUNT = 3  # a list of keys can have gigabytes, so not every voter gets it
+HOLDER_TIMEOUT_FACTOR = 12  # failure timeouts, for which a new leader waits for one that has it
 
 
-def list_required_blobs(voter: MachineId, history: History, roster: Roster) -> list[str]:
-    """Return the blobs that voter must have before it stores the record of history."""
-    record, hashes = history.record, list_revision_blobs(history.record, history.job)
+def choose_list_holders(voters: Sequence[Machine], hashes: Sequence[str]) -> list[Machine]:
+    """Return those of voters that have most of the lists, spread over the failure domains."""
 
-    def get_rank(member: MachineId) -> tuple[bool, bool, MachineId]:
-        state = machine.state if (machine := roster.find_machine(member)) else None
-        has_lists = state is not None and set(record.exclusion_hashes) <= set(state.file_hashes)
-        return not has_lists, state is None, member
+    def count_stored_parts(machine: Machine) -> tuple[int, int]:
+        state = machine.state
+        assert state is not None
+        part_count = sum(state.partial_part_counts.get(item, 0) for item in hashes)
+        return sum(item in state.file_hashes for item in hashes), part_count
 
-    if (
-        not record.exclusion_hashes
-        or voter in sorted(record.members, key=get_rank)[:LIST_COPY_COUNT]
-    ):
-        return hashes
-    return [item for item in hashes if item not in record.exclusion_hashes]
+    domains, groups = map_domains(voters), dict[Domain, list[Machine]]()
+    for machine in sorted(voters, key=count_stored_parts, reverse=True):
+        groups.setdefault(domains[machine.id.name], []).append(machine)
+    rows = itertools.zip_longest(*groups.values())
+    return [machine for row in rows for machine in row if machine][:LIST_COPY_COUNT]
+
+
+def has_durable_lists(voters: Sequence[Machine], hashes: Sequence[str]) -> bool:
+    """Like a save, the lists of keys must be in two failure domains before a record names them."""
+    domains = map_domains(voters)
+    holders = (m for m in voters if m.state and set(hashes).issubset(m.state.file_hashes))
+    required_count = min(MIN_HOLDER_COUNT, len(set(domains.values())))
+    return len({domains[machine.id.name] for machine in holders}) >= required_count
 
 
 def build_store_request(
@@ -50,6 +62,7 @@ class BlobLoader:
         self._hashes: tuple[str, ...] = ()
         self._document_hashes: tuple[str, ...] = ()
         self._source: Machine | None = None
+        self._deadline_s = math.inf
         self._blob_hash, self._part_index = "", 0
         self._copied: set[tuple[MachineId, str]] = set()
 
@@ -72,7 +85,7 @@ class BlobLoader:
         if missing and not self._has_searched_inputs:
             self._has_searched_inputs = True
             self._request_load(searches_inputs=True)
-        return not self._is_loading
+        return not (self._is_loading or self._awaits_holder(record, missing))
 
     def receive_part(self, machine: Machine, reply: protocol.FilePart) -> None:
         if machine is not self._source:
@@ -85,6 +98,17 @@ class BlobLoader:
 
     def finish_loading(self, event: BlobsLoaded) -> None:
         self.loaded, self._is_loading, self._context.is_pass_due = event, False, True
+
+    def _awaits_holder(self, record: CommitRecord, missing_hashes: Collection[str]) -> bool:
+        """A quorum need not include a voter with the lists of keys."""
+        usable = {machine.id for machine in self._roster.list_usable()}
+        is_missing = any(item in missing_hashes for item in record.exclusion_hashes)
+        if not is_missing or usable.issuperset(record.members):
+            return False
+        context = self._context
+        timeout_s = HOLDER_TIMEOUT_FACTOR * context.timeout_s
+        self._deadline_s = min(self._deadline_s, context.now_s + timeout_s)
+        return context.now_s < self._deadline_s
 
     def _request_load(
         self, part: protocol.StoreFilePart | None = None, searches_inputs: bool = False

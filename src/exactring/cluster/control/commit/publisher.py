@@ -13,7 +13,11 @@ from exactring.cluster.consensus.quorum import (
     find_missing_writers,
     list_predecessors,
 )
-from exactring.cluster.control.commit.blob_transfer import build_store_request, list_required_blobs
+from exactring.cluster.control.commit.blob_transfer import (
+    build_store_request,
+    choose_list_holders,
+    has_durable_lists,
+)
 from exactring.cluster.control.commit.discovery import Head
 from exactring.cluster.control.commit.proposal_stall import ProposalStall
 from exactring.cluster.control.commit.run_catalog import RunCatalog
@@ -36,6 +40,7 @@ from exactring.storage.commit_record import (
     MachineId,
     Membership,
     find_first_missing_step,
+    list_revision_blobs,
 )
 from exactring.storage.ledger.entry import LedgerEntry
 
@@ -217,9 +222,7 @@ class Publisher:
         adopted = self._list_adopted_memberships(history.record) if self._proposal else []
         memberships = history.record.members, *history.record.predecessors, *adopted
         recipients = self._find_usable(tuple(m for members in memberships for m in members))
-        for machine in recipients:
-            if machine.is_current:
-                self._update_machine(machine)
+        self._update_machines(recipients, history.record)
         if self._proposal and self._is_stored(history.record, recipients, adopted):
             self.check_record()
             stored_on = [m.id for m in recipients if _has_stored(m, history.record)]
@@ -229,6 +232,15 @@ class Publisher:
             self._context.actions.append(Record(history))
         elif self._proposal and not self.missing_machines:
             self._stall.check_progress(history.record, recipients)
+
+    def copy_lists(self) -> None:
+        """Send the next part of the lists of keys to each of their holders that is not busy."""
+        history = self._proposal or self.recording or self.published
+        if history and (hashes := history.record.exclusion_hashes):
+            for machine in choose_list_holders(self._find_usable(history.record.members), hashes):
+                state = machine.state if machine.is_current else None
+                if state and (request := build_store_request(state, hashes)):
+                    self._roster.request(machine, request)
 
     def _list_adopted_memberships(self, record: CommitRecord) -> list[Membership]:
         """Return the former voters of adopted runs, if a write quorum of them can store record."""
@@ -312,8 +324,19 @@ class Publisher:
         self._slow_voters.start_timer()
         self._stall.reset_timer()
 
-    def _update_machine(self, machine: Machine) -> None:
-        state, proposal = machine.state, self._proposal
+    def _update_machines(self, recipients: list[Machine], record: CommitRecord) -> None:
+        """No voter gets a proposal before its lists are durable, so their holders are not slow."""
+        hashes = record.exclusion_hashes
+        is_durable = not hashes or has_durable_lists(self._find_usable(record.members), hashes)
+        for machine in recipients:
+            if machine.is_current:
+                self._update_machine(machine, self._proposal if is_durable else None)
+        if not is_durable:
+            self._slow_voters.start_timer()
+            self.copy_lists()
+
+    def _update_machine(self, machine: Machine, proposal: History | None) -> None:
+        state = machine.state
         assert state is not None
         if machine.copied_order != (0, 0):  # state does not show which entries it has copied
             machine.is_stale = True
@@ -321,7 +344,8 @@ class Publisher:
             request = protocol.MarkPublished(self.published.record.order, self._frees_checkpoints)
             self._roster.request(machine, request)
         elif proposal and not _has_stored(machine, proposal.record):
-            hashes = list_required_blobs(machine.id, proposal, self._roster)
+            hashes = list_revision_blobs(proposal.record, proposal.job)
+            hashes = [item for item in hashes if item not in proposal.record.exclusion_hashes]
             if file_request := build_store_request(state, hashes):
                 self._roster.request(machine, file_request)
                 return

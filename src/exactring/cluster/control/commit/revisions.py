@@ -10,6 +10,7 @@ from exactring.cluster.control.context import Context
 from exactring.cluster.control.events import BlobsLoaded, StoreBlob
 from exactring.cluster.run_blobs import add_package_and_paths, replace_lineage
 from exactring.datasets.lineage_revisions import find_removed_column, merge_lineages
+from exactring.datasets.record_set_files import get_exclusion_list_name
 from exactring.errors import InputError, MismatchError
 from exactring.job.hashes import hash_job
 from exactring.job.revision import describe_refusal, find_revision_problem
@@ -86,6 +87,11 @@ def _describe_missing_file(record: CommitRecord, file_hash: str) -> str:
         return (
             f"no machine has the file {file_hash} of the run's package; start the coordinator "
             f"with the dataset whose package_hash is {record.package_hash}"
+        )
+    if file_hash in record.exclusion_hashes:
+        return (
+            f"no machine has the run's excluded keys; start its other voters, or start the "
+            f"coordinator with the dataset that has {get_exclusion_list_name(file_hash)}"
         )
     return (
         f"no machine has the file {file_hash} of the run's exclusions; "

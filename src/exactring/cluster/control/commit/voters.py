@@ -113,7 +113,7 @@ def choose_voters(
     The zones have equally many voters, as far as their sizes allow. move_count of the current
     voters of a zone may be replaced only to spread them more evenly.
     """
-    domains = _map_domains(candidates)
+    domains = map_domains(candidates)
     if not has_shared_domain(domains.values()):
         return _spread_voters(candidates, MAX_VOTER_COUNT, current, move_count)
     zones: dict[Domain, list[Machine]] = {}
@@ -134,7 +134,7 @@ def list_zone_members(usable: Sequence[Machine], members: Membership) -> tuple[M
     """Return CommitRecord.zone_members for a record with the voters members."""
     if len(members) >= min(len(usable), ROLLBACK_TOLERANT_MEMBER_COUNT):
         return ()
-    domains = _map_domains(usable)
+    domains = map_domains(usable)
     if not has_shared_domain(domains.values()):
         return ()
     zones: dict[Domain, list[MachineId]] = {domains[member.name]: [] for member in members}
@@ -162,25 +162,25 @@ def count_zone_voters(zone_sizes: Sequence[int]) -> list[int]:
     return [counts[index] for index in range(len(zone_sizes))]
 
 
-def _map_domains(machines: Sequence[Machine]) -> dict[str, Domain]:
+def map_domains(machines: Sequence[Machine]) -> dict[str, Domain]:
     return map_failure_domains({machine.id.name: machine.zone for machine in machines})
 
 
 def _spans_two_domains(subset: Sequence[Machine], machines: Sequence[Machine]) -> bool:
-    domains = _map_domains(machines)
+    domains = map_domains(machines)
     return len({domains[machine.id.name] for machine in subset}) >= 2
 
 
 def _is_whole_zone_slow(fast: Sequence[Machine], voters: Sequence[Machine]) -> bool:
     """Return whether fast has none of a zone's several voters, as in a short partition."""
-    domains = _map_domains(voters)
+    domains = map_domains(voters)
     fast_domains = {domains[machine.id.name] for machine in fast}
     return has_shared_domain(domain for domain in domains.values() if domain not in fast_domains)
 
 
 def _lowers_zone_tolerance(subset: Sequence[Machine], machines: Sequence[Machine]) -> bool:
     """Return whether voters from subset survive the loss of a zone worse than any of machines."""
-    domains = _map_domains(machines)
+    domains = map_domains(machines)
     subset_sizes, sizes = (
         Counter(domains[machine.id.name] for machine in candidates).values()
         for candidates in (subset, machines)

@@ -123,4 +123,5 @@ def summarize_run(path: Path) -> RunListing:
         published_order=published.order,
         retention=published.retention,
         is_exported=is_run_exported(path),
+        blob_hashes=store.blobs.list_stored_hashes(),
     )

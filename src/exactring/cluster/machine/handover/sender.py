@@ -205,10 +205,14 @@ class CopySender:
         if own.retention is None:
             return None
         holders: list[_Receiver] = []
-        # Those that have the history come first, and then those with the most room.
+        # Those that have the blobs and the history come first, and then those with the most room.
         candidates = sorted(
             (receiver for receiver in receivers if not receiver.has_failed),
-            key=lambda r: (r.runs[path].stored_order < own.published_order, -r.free_byte_count),
+            key=lambda r: (
+                len(own.blob_hashes - r.runs[path].blob_hashes),
+                r.runs[path].stored_order < own.published_order,
+                -r.free_byte_count,
+            ),
         )
         while len(holders) < REQUIRED_COPY_COUNT:
             if (receiver := _choose_receiver(iter(candidates), holders)) is None:
