@@ -107,7 +107,7 @@ class ClusterModel:
                 promise = 1 + max(stored.epoch if stored else 0, *epochs), len(state.leaders)
                 leader = Leader(run_index, promise, decision.newest, decision.memberships, runs)
                 successor = _update_disks(state, run_index, indices, promise=promise)
-                leader = _adopt_runs(successor, leader, indices, decision.newest)
+                leader = _adopt_runs(successor, leader, indices)
                 action = "elect", run_index, indices, stored and stored.order
                 yield action, successor._replace(leaders=(*state.leaders, leader))
 
@@ -198,11 +198,11 @@ def _read_disks(run_index, heard):
     return reports, runs
 
 
-def _adopt_runs(state, leader, indices, head=None):
+def _adopt_runs(state, leader, indices):
     reports, runs = _read_disks(leader.run_index, [(i, state.disks[i]) for i in indices])
 
     def adopt_run(run):
-        return adoption.adopt_run(run, Evidence(reports=reports), head)
+        return adoption.adopt_run(run, Evidence(reports=reports))
 
     others = (run for run in (*leader.runs, *runs) if run.run_id != str(leader.run_index))
     return leader._replace(runs=tuple(map(adopt_run, merge_runs(others))))

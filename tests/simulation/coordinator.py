@@ -80,7 +80,7 @@ class Coordinator(Process):
         names, store = tuple(names), self._store
         if not accepts_unknown_saves and self.leader.find_retirement_problem(names):
             return False
-        machines = self.leader.find_machines(names)
+        machines = self.leader.find_machines(names, accepts_unknown_saves)
         store.commands = store.commands.add_retired(machines, accepts_unknown_saves)
         self.handle(events.RetireRequested(names, accepts_unknown_saves))
         return True

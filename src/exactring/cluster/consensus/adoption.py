@@ -5,28 +5,41 @@ epoch, and a write quorum of them stores a record that lists the run as adopted.
 """
 
 from collections.abc import Collection
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
 from exactring.cluster.consensus import head, quorum
-from exactring.storage.commit_record import CommitRecord, MachineId, Membership, RetainedRun
+from exactring.storage.commit_record import MachineId, Membership, RetainedRun
 
 
-def adopt_run(
-    run: RetainedRun, evidence: head.Evidence, newest: CommitRecord | None
-) -> RetainedRun:
+class AdoptionWait(NamedTuple):
+    machine_names: tuple[str, ...]  # of the voters that are absent, or have new or restored disks
+    has_unknown_saves: bool  # the other voters are no read quorum
+
+
+def adopt_run(run: RetainedRun, evidence: head.Evidence) -> RetainedRun:
     """Return run as adopted if evidence, from machines that have promised, proves its head.
 
-    That needs every voter, because the leader's store is not that of run. The exception is a run
-    that shares the voters of newest, which evidence has just proved to be the leader's own head.
+    That needs every voter, because the leader's store is not that of run. A run that was adopted
+    in an earlier term is no exception: its own leader may have continued it since.
     """
-    if run.is_adopted:
+    if run.is_adopted or find_adoption_wait(run, evidence):
         return run
-    memberships = head.resolve_members((run.members, *run.predecessors), run, evidence)
-    is_proved = newest is not None and (run.order, run.members) == (newest.order, newest.members)
-    if head.find_missing_voters(run, memberships, evidence, is_proved)[0]:
-        return run
+    memberships = _list_memberships(run, evidence)
     return replace(run, order=(0, 0), members=(), predecessors=memberships, zone_members=())
+
+
+def find_adoption_wait(run: RetainedRun, evidence: head.Evidence) -> AdoptionWait | None:
+    memberships = _list_memberships(run, evidence)
+    reason, names = head.find_missing_voters(run, memberships, evidence, has_stored_record=False)
+    if reason is None:
+        return None
+    disk_ids = {m.disk_id for members in memberships for m in members if m.name in names}
+    disk_ids.update(evidence.retired_disk_ids)
+    return AdoptionWait(
+        names, quorum.breaks_read_quorum(memberships, run.retired_disk_ids, disk_ids)
+    )
 
 
 def omit_predecessors(run: RetainedRun, memberships: Collection[Membership]) -> RetainedRun:
@@ -46,3 +59,7 @@ def finish_adoption(
     if any(quorum.find_missing_writers(m, stored_on, retired) for m in run.predecessors):
         return run
     return replace(run, predecessors=(), retired_disk_ids=())
+
+
+def _list_memberships(run: RetainedRun, evidence: head.Evidence) -> tuple[Membership, ...]:
+    return head.resolve_members((run.members, *run.predecessors), run, evidence)

@@ -5,6 +5,7 @@ in a *pass*, which a large cluster runs at most once per tick (journal/voters.md
 whenever a generation change is waiting for one.
 """
 
+from collections.abc import Iterable
 from weakref import WeakSet
 
 from exactring.cluster import protocol
@@ -147,7 +148,7 @@ class Leader:
 
     def find_retirement_problem(self, names: tuple[str, ...]) -> str | None:
         """Return why retiring names needs accepts_unknown_saves, or None if it does not."""
-        retired = self._context.retired_disk_ids | self._find_disk_ids(names)
+        retired = self._context.retired_disk_ids | self._find_disk_ids(names, False)
         if not self._discovery.breaks_read_quorum(retired):
             return None
         return (
@@ -156,16 +157,21 @@ class Leader:
             "pass --accept-unknown-saves"
         )
 
-    def find_machines(self, names: tuple[str, ...]) -> set[MachineId]:
-        """A machine that has replaced the disk for which discovery waits keeps its new disk."""
+    def find_machines(self, names: tuple[str, ...], accepts_unknown_saves: bool) -> set[MachineId]:
+        """A machine that has replaced an awaited disk keeps its new disk."""
         known, name_set = self._state.list_retirable_machines(), set(names)
         voters = {voter for members in self._discovery.memberships for voter in members}
-        awaited = map(self._roster.machines.get, self._discovery.missing_machines)
-        replacements = {machine.id for machine in awaited if machine} - voters
+        replacements = self._find_connected(self._discovery.missing_machines) - voters
+        if accepts_unknown_saves:
+            for wait in self._discovery.catalog.adoption_waits.values():
+                replacements |= self._find_connected(wait.machine_names)
         return {machine for machine in known if machine.name in name_set} - replacements
 
-    def _find_disk_ids(self, names: tuple[str, ...]) -> set[str]:
-        return {machine.disk_id for machine in self.find_machines(names)}
+    def _find_connected(self, names: Iterable[str]) -> set[MachineId]:
+        return {machine.id for machine in map(self._roster.machines.get, names) if machine}
+
+    def _find_disk_ids(self, names: tuple[str, ...], accepts_unknown_saves: bool) -> set[str]:
+        return {machine.disk_id for machine in self.find_machines(names, accepts_unknown_saves)}
 
     def _count_tick(self) -> bool:
         """Note for how long the leader has not run, and return whether a pass is due."""
@@ -220,7 +226,7 @@ class Leader:
                 _record_export(state.publisher, event)
             case events.RetireRequested(machine_names, accepts_unknown_saves):
                 self._discovery.accepts_unknown_saves |= accepts_unknown_saves
-                self._retire_machines(machine_names)
+                self._retire_machines(machine_names, accepts_unknown_saves)
 
     def _receive_message(self, worker: Worker, message: protocol.WorkerMessage) -> None:
         worker.heard_at_s = self._context.now_s
@@ -295,15 +301,15 @@ class Leader:
         """An overflow is not final, because an edit may avoid it."""
         return published.record.step == published.job.steps
 
-    def _retire_machines(self, names: tuple[str, ...]) -> None:
+    def _retire_machines(self, names: tuple[str, ...], accepts_unknown_saves: bool) -> None:
         context = self._context
-        context.retired_disk_ids |= self._find_disk_ids(names)
+        context.retired_disk_ids |= self._find_disk_ids(names, accepts_unknown_saves)
         context.log("retired", machines=list(names))
         self._connected_at_s = context.now_s
         for name in sorted(self._roster.machines.keys() & names):
             if (machine := self._roster.machines[name]).id.disk_id in context.retired_disk_ids:
                 self._roster.refuse(machine, f"machine {name} was retired")
-        self._discovery.catalog.repeat_adoptions()
+        self._discovery.catalog.repeat_adoptions(accepts_unknown_saves)
         if self._state.publisher:
             self._state.publisher.update_record()
 
@@ -381,7 +387,7 @@ class Leader:
             context.fail(error.exit_code, str(error))
             return
         catalog = self._discovery.catalog
-        catalog.set_head(run_id, self._discovery.newest)
+        catalog.set_own_run(run_id)
         publisher = Publisher(
             context, self._roster, Head(history, head.memberships), run_id, catalog
         )

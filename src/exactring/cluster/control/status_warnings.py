@@ -36,13 +36,12 @@ def _describe_blocked_adoption(term: TermState) -> str | None:
     context = term.context
     if context.now_s < context.started_at_s + EXPECTED_MACHINE_WAIT * context.timeout_s:
         return None
-    for run in term.discovery.catalog.runs:
-        names = {m.name for m in run.members if m.name not in term.roster.machines}
-        if names and run.needs_voters:
-            return (
-                f"the votes of the inactive run {run.run_id} cannot move until "
-                f"{format_names(sorted(names))} return or are retired"
-            )
+    for run_id, wait in term.discovery.catalog.adoption_waits.items():
+        option = " with --accept-unknown-saves" if wait.has_unknown_saves else ""
+        return (
+            f"the votes of the inactive run {run_id} cannot move until "
+            f"{format_names(wait.machine_names)} return with their disks, or are retired{option}"
+        )
     return None
 
 

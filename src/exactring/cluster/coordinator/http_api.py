@@ -163,7 +163,8 @@ class HttpApi:
             )
         if not body.accept_unknown_saves and (problem := leader.find_retirement_problem(names)):
             raise web.HTTPConflict(text=problem)
-        machines, deadline_s = leader.find_machines(names), time.monotonic() + STOP_WAIT_S
+        machines = leader.find_machines(names, body.accept_unknown_saves)
+        deadline_s = time.monotonic() + STOP_WAIT_S
         await _store_command(
             command_log.record_retirement(driver.term_id, machines, body.accept_unknown_saves)
         )

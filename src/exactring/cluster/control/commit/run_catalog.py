@@ -23,6 +23,8 @@ class RunCatalog:
         self.runs: tuple[RetainedRun, ...] = ()
         self.deletions: dict[str, DeletedRun] = {}  # by run id
         self.has_changed = False  # since the last proposal
+        self.adoption_waits: dict[str, adoption.AdoptionWait] = {}  # of unexported runs, by id
+        self._accepts_unknown_saves = False  # as the last `retire` of this term did
         self._own_run_id: str | None = None  # once the head is known
         self._other_disk_ids: dict[str, frozenset[str]] = {}  # by a machine's current disk id
         self._checked_usable: list[Machine] | None = None  # the roster's list at the last attempt
@@ -51,27 +53,25 @@ class RunCatalog:
             if m.state
         ]
 
-    def set_head(self, run_id: str, newest: CommitRecord | None) -> None:
-        """The quorum that has proved newest also proves the runs that share its voters."""
+    def set_own_run(self, run_id: str) -> None:
         self._own_run_id = run_id
         self.add_runs(())
-        self._adopt_runs(newest)
 
     def advance_adoptions(self) -> None:
         if self.runs and (usable := self._roster.list_usable()) is not self._checked_usable:
-            self._adopt_runs(None)
+            self._adopt_runs()
             self._checked_usable = usable
 
-    def repeat_adoptions(self) -> None:
+    def repeat_adoptions(self, accepts_unknown_saves: bool) -> None:
         """Call it after a retirement."""
-        self._checked_usable = None
+        self._checked_usable, self._accepts_unknown_saves = None, accepts_unknown_saves
 
     def list_unadopted_voters(self) -> list[MachineId]:
         runs = (run for run in self.runs if not run.is_adopted)
         return [m for run in runs for members in (run.members, *run.predecessors) for m in members]
 
     def has_unmoved_vote(self, machine: MachineId) -> bool:
-        disk_ids = self._other_disk_ids.get(machine.disk_id, frozenset())
+        disk_ids = {machine.disk_id, *self._other_disk_ids.get(machine.disk_id, ())}
         return not disk_ids.isdisjoint(list_unmoved_voters(self.runs))
 
     def propose_runs(self, memberships: Collection[Membership]) -> tuple[RetainedRun, ...]:
@@ -92,13 +92,21 @@ class RunCatalog:
         joint_run_ids = {run.run_id for run in record.retained_runs if run.predecessors}
         self.has_changed |= any(r.run_id in joint_run_ids and not r.predecessors for r in self.runs)
 
-    def _adopt_runs(self, head: CommitRecord | None) -> None:
+    def _adopt_runs(self) -> None:
+        self.adoption_waits = {}
         if all(run.is_adopted for run in self.runs):
             return
         roster, retired = self._roster, self._context.retired_disk_ids
         reports = self.list_reports(filter(roster.has_promised, roster.machines.values()))
-        evidence = Evidence(reports=reports, retired_disk_ids=retired)
-        self._replace_runs(tuple(adoption.adopt_run(run, evidence, head) for run in self.runs))
+        evidence = Evidence(
+            reports=reports,
+            retired_disk_ids=retired,
+            accepts_unknown_saves=self._accepts_unknown_saves,
+        )
+        self._replace_runs(tuple(adoption.adopt_run(run, evidence) for run in self.runs))
+        for run in (run for run in self.runs if run.needs_voters and not run.is_adopted):
+            if wait := adoption.find_adoption_wait(run, evidence):
+                self.adoption_waits[run.run_id] = wait
 
     def add_deletions(self, deletions: Iterable[tuple[str, DeletedRun]]) -> None:
         for run_id, deletion in deletions:

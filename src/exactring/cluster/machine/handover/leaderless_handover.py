@@ -46,7 +46,7 @@ def has_vote(directory: Path) -> bool:
             disk_id = store.read_disk_id()
             is_voter = any(m.disk_id == disk_id for record in records for m in record.members)
             if records and path == directory:
-                disk_ids = describe_runs(directory).votes.disk_ids
+                disk_ids = disk_id, *describe_runs(directory).votes.disk_ids
                 unmoved = list_unmoved_voters(records[0].retained_runs)
                 return is_voter or not unmoved.isdisjoint(disk_ids)
             if is_voter and not is_run_exported(path):
