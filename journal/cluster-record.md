@@ -31,6 +31,8 @@ of several runs, and `choose_head` applies to it. That needs three things:
 An adoption waits for *all* voters, because this leader's store says nothing about R. I first wanted a read quorum, with the absent voters kept as witnesses. But then retired machines can adopt an old head under a
 higher epoch, which outranks the witness's record unless that is marked as published.
 
+The first version exempted the runs that shared the voters of the leader's own head, which [moved a step back](bugs/new-adoption-trusts-another-run.md).
+
 The new voters need not have R's ledger, since a handover copies it to two machines only. So an entry has the head's step and chain hash, and a leader with an older copy recomputes up to it before it answers.
 A tombstone is handled alike.
 

@@ -7,7 +7,7 @@ import pytest
 from exactring.storage.directories.stored_runs import describe_runs
 from tests.support.cli.run_switching import TIMEOUT_S
 from tests.support.cli.run_switching import weeks as weeks
-from tests.support.commands import run_command, wait_for_status, write_job_file
+from tests.support.commands import run_command, wait_for_progress, wait_for_status, write_job_file
 
 pytestmark = pytest.mark.slow
 
@@ -63,3 +63,26 @@ def test_operator_can_accept_the_loss_of_most_voters_of_an_inactive_run(
     with weeks.start_week(first, "first-with-a-lost-store", "--until-step", 5):
         status = wait_for_status(weeks.url, lambda status: status.saved_step is not None)
     assert (status.run_id, status.saved_step) == (run_id, 5)
+
+
+def test_restored_disk_of_one_of_two_voters_prevents_an_adoption(tmp_path, weeks):
+    machines, first = weeks.start_machines(), write_job_file(tmp_path / "1.toml", 10**6)
+    weeks.run_week(first, "first", "--until-step", 5)
+    kill_machines(machines[:1])
+    shutil.copytree(tmp_path / "a", tmp_path / "backup-of-a")
+    machines[:1] = weeks.start_machines(names="a")
+    with weeks.start_week(first, "first"):
+        wait_for_progress(weeks.url)
+        kill_machines([machines.pop()])
+        machines += weeks.start_machines(names="c")
+        wait_for_progress(weeks.url)
+    kill_machines(machines)
+    shutil.rmtree(tmp_path / "a")
+    (tmp_path / "backup-of-a").rename(tmp_path / "a")
+    weeks.start_machines(names="abd")
+    weeks.run_week(write_job_file(tmp_path / "2.toml", seed=2), "second", "--min-workers", 3)
+    with weeks.start_week(first, "first-with-a-lost-store"):
+        status = wait_for_status(
+            weeks.url, lambda s: s.saved_step is not None or "the disk of a " in (s.reason or "")
+        )
+    assert status.saved_step is None

@@ -95,6 +95,14 @@ def test_job_with_other_exclusions_follows_a_finished_one(tmp_path, weeks):
 
 
 @pytest.mark.slow
+def test_coordinator_does_not_wait_for_the_disk_ids_from_before_a_switch(tmp_path, weeks, capfd):
+    weeks.start_machines()
+    for seed in (1, 2):
+        weeks.run_week(write_job_file(tmp_path / f"{seed}.toml", seed=seed), str(seed))
+    assert "did not acknowledge the end of the job" not in capfd.readouterr().err
+
+
+@pytest.mark.slow
 def test_refused_edit_leaves_a_stopped_run_ended(tmp_path, weeks):
     weeks.start_machines()
     weeks.run_week(write_job_file(tmp_path / "1.toml"), "first", "--until-step", 5)

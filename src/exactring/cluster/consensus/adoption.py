@@ -4,12 +4,14 @@ It is an ordinary change of voters: a read quorum of the run's voters has promis
 epoch, and a write quorum of them stores a record that lists the run as adopted.
 """
 
+import dataclasses
 from collections.abc import Collection
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
 from exactring.cluster.consensus import head, quorum
+from exactring.cluster.protocol import MachineState
 from exactring.storage.commit_record import MachineId, Membership, RetainedRun
 
 
@@ -32,6 +34,9 @@ def adopt_run(run: RetainedRun, evidence: head.Evidence) -> RetainedRun:
 
 def find_adoption_wait(run: RetainedRun, evidence: head.Evidence) -> AdoptionWait | None:
     memberships = _list_memberships(run, evidence)
+    voter_disk_ids = {m.disk_id for members in (run.members, *run.predecessors) for m in members}
+    reports = [_restrict_report(report, voter_disk_ids) for report in evidence.reports]
+    evidence = dataclasses.replace(evidence, reports=reports)
     reason, names = head.find_missing_voters(run, memberships, evidence, has_stored_record=False)
     if reason is None:
         return None
@@ -59,6 +64,14 @@ def finish_adoption(
     if any(quorum.find_missing_writers(m, stored_on, retired) for m in run.predecessors):
         return run
     return replace(run, predecessors=(), retired_disk_ids=())
+
+
+def _restrict_report(report: head.Report, voter_disk_ids: set[str]) -> head.Report:
+    """A machine's state describes its current directory, and not that of a vote in another run."""
+    if report.machine.disk_id in voter_disk_ids:
+        return report
+    is_restored = not report.restored_disk_ids.isdisjoint(voter_disk_ids)
+    return report._replace(state=MachineState(is_restored=is_restored))
 
 
 def _list_memberships(run: RetainedRun, evidence: head.Evidence) -> tuple[Membership, ...]:

@@ -31,6 +31,7 @@ class Report(NamedTuple):
     machine: MachineId
     state: MachineState
     other_disk_ids: frozenset[str] = frozenset()  # those of its inactive and deleted runs
+    restored_disk_ids: frozenset[str] = frozenset()  # a subset of other_disk_ids
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -174,7 +175,7 @@ def _is_store_outdated(evidence: Evidence) -> bool:
         return True
     return any(
         state.published and (state.published.order > order or state.promised_epoch > epoch)
-        for _, state, _ in evidence.reports
+        for state in (report.state for report in evidence.reports)
     )
 
 

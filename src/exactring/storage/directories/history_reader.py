@@ -55,6 +55,9 @@ class HistoryReader:
     def read_disk_id(self) -> str:
         return self._state_file.expected_disk_id or self._state_file.read_state().disk_id
 
+    def is_restored(self) -> bool:
+        return self._state_file.is_restored(self._state_file.read_state())
+
     def read_promise(self) -> tuple[int, str]:
         state = self._state_file.read_state()
         return state.promised_epoch, state.promised_leader_id

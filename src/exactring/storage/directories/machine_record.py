@@ -36,6 +36,7 @@ class Votes(Struct, frozen=True):
 
     promised_epoch: Natural = 0
     disk_ids: tuple[str, ...] = ()  # under which records of those runs name it
+    restored_disk_ids: tuple[str, ...] = ()  # those of the runs that were copied or restored
     runs: tuple[RetainedRun, ...] = ()
 
 

@@ -45,17 +45,20 @@ def add_votes(votes: Votes, path: Path, is_finished: bool = False) -> Votes:
         disk_id, epoch = store.read_disk_id(), max(votes.promised_epoch, store.read_promise()[0])
     except DamagedHistoryError:
         return votes
+    votes = replace(votes, promised_epoch=epoch, disk_ids=_add_disk_id(votes.disk_ids, disk_id))
+    if store.is_restored():
+        votes = replace(votes, restored_disk_ids=_add_disk_id(votes.restored_disk_ids, disk_id))
     if (record := store.read_stored_record()) is None:
-        return replace(votes, promised_epoch=epoch, disk_ids=_add_disk_id(votes, disk_id))
+        return votes
     published = store.read_published_record()
     runs = [*votes.runs, *expand_runs(record, published)]
     if published or not record.is_first:
         runs.append(describe_run(record, published, is_finished))
-    return Votes(max(epoch, record.epoch), _add_disk_id(votes, disk_id), merge_runs(runs))
+    return replace(votes, promised_epoch=max(epoch, record.epoch), runs=merge_runs(runs))
 
 
-def _add_disk_id(votes: Votes, disk_id: str) -> tuple[str, ...]:
-    return tuple(dict.fromkeys((*votes.disk_ids, disk_id)))
+def _add_disk_id(disk_ids: tuple[str, ...], disk_id: str) -> tuple[str, ...]:
+    return tuple(dict.fromkeys((*disk_ids, disk_id)))
 
 
 def is_run_exported(path: Path) -> bool:

@@ -27,6 +27,7 @@ class RunCatalog:
         self._accepts_unknown_saves = False  # as the last `retire` of this term did
         self._own_run_id: str | None = None  # once the head is known
         self._other_disk_ids: dict[str, frozenset[str]] = {}  # by a machine's current disk id
+        self._restored_disk_ids: dict[str, frozenset[str]] = {}  # likewise
         self._checked_usable: list[Machine] | None = None  # the roster's list at the last attempt
         self._proposed_run_ids: set[str] = set()  # the adopted ones
 
@@ -40,6 +41,7 @@ class RunCatalog:
         votes, record = state.runs.votes, state.record
         if votes.disk_ids:
             self._other_disk_ids[machine.disk_id] = frozenset(votes.disk_ids)
+            self._restored_disk_ids[machine.disk_id] = frozenset(votes.restored_disk_ids)
         runs = list(votes.runs)
         if record and record.retained_runs and record.epoch != self._context.epoch:
             runs += expand_runs(record, state.published)
@@ -48,7 +50,12 @@ class RunCatalog:
 
     def list_reports(self, machines: Iterable[Machine]) -> list[Report]:
         return [
-            Report(m.id, m.state, self._other_disk_ids.get(m.id.disk_id, frozenset()))
+            Report(
+                m.id,
+                m.state,
+                self._other_disk_ids.get(m.id.disk_id, frozenset()),
+                self._restored_disk_ids.get(m.id.disk_id, frozenset()),
+            )
             for m in machines
             if m.state
         ]
