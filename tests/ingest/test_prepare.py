@@ -17,6 +17,7 @@ import pytest
 from msgspec.structs import replace
 
 from exactring.compat.dispatch import prepare_dataset
+from exactring.compat.readers.fitting.passes import Passes
 from exactring.datasets.manifest import list_preprocessing_files, read_manifest
 from exactring.engines.parallel import OrderedPool
 from exactring.engines.task_files import TaskFileWriter
@@ -333,16 +334,20 @@ def test_existing_output_is_never_lost(preparer, tmp_path):
 
 
 @pytest.mark.parametrize("max_cache_bytes", [0, 20_000, 1 << 30])
+@pytest.mark.parametrize("format_version", [3, 4])
 def test_row_cache_saves_a_read_and_changes_nothing(
-    preparer, use_small_buffers, monkeypatch, max_cache_bytes
+    preparer, use_small_buffers, monkeypatch, max_cache_bytes, format_version
 ):
     table, options = build_typed_table(900), {"keys": ["opened"], "excluded_rows": [(90, 300)]}
     options["numeric"] = ["special"]  # else its value 1e300 causes a survey
+    options["format_version"] = format_version
     expected = preparer.prepare_inputs(table, **options)
     monkeypatch.setattr("exactring.ingest.scan.parsed_rows.MAX_CACHE_BYTES", max_cache_bytes)
-    monkeypatch.setattr(task, "read_split", read_split := mock.Mock(wraps=task.read_split))
+    owner, name = (task, "read_split") if format_version == 4 else (Passes, "_map_rows")
+    read_rows = mock.create_autospec(getattr(owner, name), side_effect=getattr(owner, name))
+    monkeypatch.setattr(owner, name, read_rows)
     assert preparer.prepare_inputs(table, **options) == expected
-    assert read_split.call_count == (1 if max_cache_bytes == 1 << 30 else 2)
+    assert read_rows.call_count == (1 if max_cache_bytes == 1 << 30 else 2)
     assert all(path.is_file() for path in preparer.output.iterdir())
 
 

@@ -77,8 +77,12 @@ def test_interruptions_change_nothing(
 
 
 @pytest.mark.parametrize("change", ["input", "option", "checkpoint", "file", "none"])
-def test_checkpoint_is_used_only_if_nothing_changed(tmp_path, inputs, monkeypatch, change):
-    options, output = PrepareOptions(label="default", ignore=["zip"]), tmp_path / "actual"
+@pytest.mark.parametrize("format_version", [3, 4])
+def test_checkpoint_is_used_only_if_nothing_changed(
+    tmp_path, inputs, monkeypatch, change, format_version
+):
+    options = PrepareOptions(label="default", ignore=["zip"], format_version=format_version)
+    output = tmp_path / "actual"
     with monkeypatch.context() as patch:
         interrupt_saves(patch, 22, OSError(errno.ENOSPC, "No space left on device"))
         with pytest.raises(InputError, match="No space"):
@@ -87,11 +91,13 @@ def test_checkpoint_is_used_only_if_nothing_changed(tmp_path, inputs, monkeypatc
     if change == "input":
         (inputs / "1.csv").write_text((inputs / "1.csv").read_text().replace(",A,", ",B,"))
     elif change == "option":
-        options = PrepareOptions(label="default", ignore=["zip"], min_category_count=1)
+        options = dataclasses.replace(options, min_category_count=1)
     elif change == "checkpoint":
         content = bytearray((staging / "checkpoint").read_bytes())
         content[len(content) // 2] ^= 1
         (staging / "checkpoint").write_bytes(content)
+    elif change == "file" and format_version == 3:
+        os.truncate(staging / "dataset" / "vocabulary-0.txt", 10)
     elif change == "file":
         os.truncate(max((staging / "tasks").iterdir(), key=os.path.getsize), 10)
     assert (prepare_dataset(inputs, output, options).resumed_at is None) == (change != "none")

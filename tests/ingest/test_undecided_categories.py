@@ -9,7 +9,7 @@ from exactring.datasets.manifest import OTHER_CATEGORY
 from exactring.errors import InputError
 from exactring.ingest.options import Dialect
 from tests.support.ingest.exact_exclusions import format_table, select_rows
-from tests.support.tables import assert_batches_equal
+from tests.support.tables import assert_batches_equal, format_csv
 
 RELEASED = Dialect(reader_version=3)
 
@@ -172,6 +172,26 @@ def test_zero_fraction_has_one_key_in_files_with_different_separators(preparer, 
     paths[1].write_text(paths[1].read_text().replace(";20;", ";30;"))
     result = preparer.prepare_inputs(paths, categorical=["id"])
     assert result.manifest.preprocessing.categorical_columns[0].cardinality == 4
+
+
+@pytest.mark.parametrize(
+    ("rates", "third_key"), [([1.5, 2.25], "A"), ([1.5, 2.25], "1,2"), ([15, 22], "1,2,3")]
+)
+def test_list_that_ends_in_zero_is_its_own_category_in_every_format(preparer, rates, third_key):
+    columns = {"rate": rates * 3, "id": ["2", "2,0", third_key] * 2, "default": [0, 1] * 3}
+    results = [
+        preparer.prepare_inputs(inputs, categorical=["id"])
+        for inputs in (preparer.write_file(format_csv(columns)), pa.table(columns))
+    ]
+    assert results[0].dataset_hash == results[1].dataset_hash
+    assert len(set(preparer.read_records().categories[:, 0])) == 3
+
+
+def test_new_list_that_ends_in_zero_is_not_a_known_integer(preparer):
+    select_rows(preparer, ["2", "1,2", "1,2,3"] * 2, categorical=["id"])
+    assert encode_first_row(preparer, "2,0") == OTHER_CATEGORY
+    select_rows(preparer, ["2", "2,0"] * 2, preprocessing=preparer.output, allow_unknown=["id"])
+    assert len(set(preparer.read_records().categories[:, 0])) == 2
 
 
 def test_released_model_applies_a_decimal_comma_to_categories(preparer):

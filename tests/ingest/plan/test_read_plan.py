@@ -191,3 +191,14 @@ def test_file_without_rows_may_have_other_columns(preparer):
     for paths in [full, empty], [empty, full]:
         result = preparer.prepare_inputs(paths)
         assert (result.dataset_hash, result.warnings) == (expected, (f"{empty} has no rows",))
+
+
+@pytest.mark.usefixtures("use_small_buffers")
+@pytest.mark.parametrize("blank_lines", ["\n", "\r\n", "\n \n"])
+def test_heading_at_the_start_of_a_block_or_byte_range_is_skipped(preparer, blank_lines):
+    lines = [f"{1000 + row},{row}.5,{row % 2}\n" for row in range(ROW_COUNT)]
+    expected, actual = (
+        preparer.prepare_text("amount,rate,default\n" + heading.join(lines)).dataset_hash
+        for heading in ("", f"{blank_lines}Loans of the next region\n")
+    )
+    assert actual == expected

@@ -84,7 +84,7 @@ class SplitHasher:
             for other in (index - 1, index + 1)
         )
         source = sources[source_index]
-        is_remote = is_first and is_last and isinstance(source.version, S3Path)
+        is_remote = is_first and is_last and isinstance(source.path, S3Path)
         if is_remote and not source.sha256 and get_file_size(source) <= _MAX_DOWNLOADED_FILE_BYTES:
             try:
                 source = dataclasses.replace(source, content=source.path.read_bytes())

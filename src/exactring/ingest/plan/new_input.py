@@ -26,7 +26,12 @@ from exactring.ingest.sources.chunk import Chunk, convert_to_mask
 from exactring.ingest.sources.listing import Source
 from exactring.ingest.sources.request import ReadRequest
 from exactring.ingest.sources.source_reader import add_partition_columns
-from exactring.ingest.values.key_shapes import UNAMBIGUOUS_SHAPES, split_by_shape
+from exactring.ingest.values.key_shapes import (
+    FRACTION_SHAPE,
+    UNAMBIGUOUS_SHAPES,
+    ZERO_FRACTION_SHAPE,
+    split_by_shape,
+)
 from exactring.ingest.values.notation import FixedNotation, NumberFormat
 from exactring.ingest.values.numbers import refuse_ambiguous_marks
 from exactring.ingest.values.text import SPACES, encode_texts
@@ -110,13 +115,17 @@ def refuse_ambiguous_categories(
 
 
 def _fix_text_marks(stored: StoredSchema) -> StoredSchema:
-    """If training had no category of the shape of 2,5, only the number 2.5 can be a known one."""
-    text_marks = {
-        name: dict.fromkeys(UNAMBIGUOUS_SHAPES, ",") | stored.text_marks.get(name, {})
-        for name, kind in stored.feature_kinds.items()
-        if kind == "text" and name not in stored.column_decimal_marks
-    }
-    return replace(stored, text_marks=stored.text_marks | text_marks)
+    """If training had no category of the shape of 2,5, only the number 2.5 can be a known one.
+
+    If it kept such categories as written, a new 2,0 is a list too.
+    """
+    text_marks = dict(stored.text_marks)
+    for name, kind in stored.feature_kinds.items():
+        if kind == "text" and name not in stored.column_decimal_marks:
+            marks = text_marks.get(name, {})
+            zero_marks = {ZERO_FRACTION_SHAPE: marks.get(FRACTION_SHAPE, ",")}
+            text_marks[name] = dict.fromkeys(UNAMBIGUOUS_SHAPES, ",") | zero_marks | marks
+    return replace(stored, text_marks=text_marks)
 
 
 def _read_evidence(

@@ -7,7 +7,11 @@ from msgspec.structs import replace
 
 from exactring.ingest.plan.notation_evidence import NotationEvidence
 from exactring.ingest.plan.read_plan import PlannedNotation, ReadPlan, SourceNotation
-from exactring.ingest.values.key_shapes import AMBIGUOUS_PATTERNS
+from exactring.ingest.values.key_shapes import (
+    AMBIGUOUS_PATTERNS,
+    FRACTION_SHAPE,
+    ZERO_FRACTION_SHAPE,
+)
 from exactring.ingest.values.notation import NumberFormat
 from exactring.ingest.values.number_shapes import (
     AMBIGUOUS_SHAPES,
@@ -29,6 +33,7 @@ class NotationDecider:
         self._shown_marks: set[tuple[str, str | None]] = set()  # each with its source's separator
         self._column_choices = defaultdict[str, set[str]](set)  # the decimal marks of each column
         self._order_sets: set[frozenset[tuple[str, str]]] = set()  # the date_orders of each source
+        self._text_shapes: set[tuple[str, str]] = set()  # of all sources
         # By column name and shape: the first source that has them and shows a mark, and that mark
         self._first_marks: dict[tuple[str, str], tuple[int, str]] = {}
 
@@ -38,6 +43,7 @@ class NotationDecider:
             self._number_shapes[name] |= flags
         for name, choice in evidence.decimal_marks.items():
             self._column_choices[name].add(choice)
+        self._text_shapes |= added.text_shapes
         self._order_sets.add(frozenset(evidence.date_orders.items()))
         if mark := evidence.decimal_mark:
             self._shown_marks.add((mark, self._plan.separators.get(source_index)))
@@ -117,9 +123,22 @@ class NotationDecider:
                 and do_sources_agree
             ):
                 mark = get_only_choice(self._column_choices[name]) or mark
+            if shape == ZERO_FRACTION_SHAPE and self._has_literal_commas(name):
+                mark = "."
             if mark and not plan.dialect.decimal_mark:
                 text_marks[name][shape] = mark
         return dict(text_marks)
+
+    def _has_literal_commas(self, name: str) -> bool:
+        """Return whether the category 2,0 stays as written although no text shows a mark.
+
+        It does beside 1,2, which stays too, and beside typed fractions, whose CSV shows a point.
+        """
+        if self._plan.feature_kinds.get(name) != "text" or any(self._list_marks()):
+            return False
+        if stored_mark := self._stored.text_marks.get(name, {}).get(FRACTION_SHAPE):
+            return stored_mark == "."
+        return self._plan.has_typed_fractions or (name, FRACTION_SHAPE) in self._text_shapes
 
     def _list_assumed(
         self, evidence: NotationEvidence, reader: PlannedNotation

@@ -1,10 +1,12 @@
 """Dividing the sources into splits: runs of Parquet row groups, and byte ranges of CSV files."""
 
 import itertools
+import re
 from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import replace as replace_fields
 from typing import NamedTuple
 
+import pyarrow as pa
 from msgspec import Struct
 from msgspec.structs import replace
 
@@ -29,6 +31,8 @@ from exactring.ingest.sources.listing import Source
 PARQUET_SPLIT_BYTES = 128 << 20  # before compression
 CSV_SPLIT_BYTES = 1 << 30  # larger, because all ranges of a file but its last are parsed twice
 _LINE_SEARCH_BYTES = 1 << 16
+# A line feed without an adjacent blank line, which marks the next line as a heading or a note.
+_RANGE_BOUNDARY = re.compile(rb"\S[ \t\r]*\n(?=[ \t]*\S)")
 
 
 class SourceLayout(Struct, frozen=True, kw_only=True):
@@ -39,6 +43,7 @@ class SourceLayout(Struct, frozen=True, kw_only=True):
     spellings: dict[str, str]  # by normalized name
     read_names: frozenset[str]
     text_typed_names: frozenset[str]
+    has_typed_fractions: bool
     index_names: frozenset[str]  # the required columns that are a row index
     range_index_name: str | None  # no column, but --ignore may name it
     warnings: list[str]
@@ -55,7 +60,7 @@ def read_layout(plan: ReadPlan, source_index: int) -> SourceLayout | None:
     source, warnings, index_names = plan.sources[source_index], list[str](), set[str]()
     request = replace_fields(plan.build_request(warnings.append), report_index=index_names.add)
     whole, separator, typed_names = Split(source_index=source_index), None, set[str]()
-    range_index_name = None
+    range_index_name, fraction_names = None, set[str]()
     if source.format == "csv":
         if (head := read_csv_head(source, request)) is None:
             return None
@@ -69,6 +74,7 @@ def read_layout(plan: ReadPlan, source_index: int) -> SourceLayout | None:
         if index := find_range_index(schema, sum(row_count for row_count, _ in groups)):
             range_index_name = normalize_name(index.name)
         typed_names = {normalize_name(x.name) for x in schema if not may_hold_text(x.type)}
+        fraction_names = {normalize_name(x.name) for x in schema if _is_fraction_type(x.type)}
     else:
         return None
     names = frozenset([*selection.positions, *map(normalize_name, source.partition_values)])
@@ -78,6 +84,7 @@ def read_layout(plan: ReadPlan, source_index: int) -> SourceLayout | None:
         spellings=selection.spellings,
         read_names=names,
         text_typed_names=names - typed_names,
+        has_typed_fractions=not names.isdisjoint(fraction_names),
         index_names=frozenset(index_names),
         range_index_name=range_index_name,
         warnings=warnings,
@@ -117,6 +124,10 @@ def count_csv_rows(plan: ReadPlan, guessed: Sequence[Split], engine: Engine) -> 
     return assign_first_indices(splits)
 
 
+def _is_fraction_type(data_type: pa.DataType) -> bool:
+    return bool(pa.types.is_floating(data_type) or pa.types.is_decimal(data_type))
+
+
 def _join_row_groups(whole: Split, groups: Sequence[tuple[int, int]]) -> Iterator[Split]:
     row_count = byte_count = 0
     for stop_group, (group_row_count, group_byte_count) in enumerate(groups, 1):
@@ -133,10 +144,11 @@ def _guess_ranges(source: Source, head: CsvHead) -> list[ByteRange]:
     range_count = (size - head.header_size) // CSV_SPLIT_BYTES
     for index in range(1, range_count):
         offset = head.header_size + (size - head.header_size) * index // range_count
+        offset -= 2  # so that a line whose CR LF ends at that offset matches
         with open_byte_range(source, offset, min(size, offset + _LINE_SEARCH_BYTES)) as stream:
-            start = offset + stream.read(_LINE_SEARCH_BYTES).find(b"\n") + 1
-        if max(offset, starts[-1]) < start < size:
-            starts.append(start)
+            boundary = _RANGE_BOUNDARY.search(stream.read(_LINE_SEARCH_BYTES))
+        if boundary and offset + boundary.end() > starts[-1]:
+            starts.append(offset + boundary.end())
     # Until count_csv_rows sets it, first_line only tells the first range from the others.
     return [
         ByteRange(start, stop, head.rest.first_line + index, stop == size)

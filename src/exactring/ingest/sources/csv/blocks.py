@@ -38,10 +38,15 @@ class Block(NamedTuple):
     first_line: int
     line_count: int = 0
     is_last: bool = False
+    follows_blank_line: bool = False
 
     def find_line(self, offset: int) -> int:
         """Return the number of the line that has the byte at offset."""
         return self.first_line + len(self.content[: offset + 1].tobytes().splitlines()) - 1
+
+    def ends_with_blank_line(self, separator: str) -> bool:
+        line = b"".join(self.content[-_SECTOR_BYTES:].tobytes().splitlines()[-1:])
+        return not line.strip() and separator.encode() not in line
 
 
 @inline_kernel
@@ -194,7 +199,7 @@ def split_blocks(
 ) -> Iterator[Block]:
     """Yield the records of start.content, already read from stream, and of all that follows."""
     remainder, line = start.content, start.first_line
-    is_last = False
+    is_last = follows_blank_line = False
     while not is_last:
         content = allocate_array((len(remainder) + BLOCK_BYTES + 2,), np.uint8)
         content[: len(remainder)] = remainder
@@ -208,7 +213,11 @@ def split_blocks(
         end = _find_last_record_end(content[:scanned_size], ord(separator), _TAIL_BYTES)
         if end > 0:
             line_count = _count_lines(content[: end + 1])
-            yield Block(content[:end], line, line_count, is_last and ends_file)
+            block = Block(
+                content[:end], line, line_count, is_last and ends_file, follows_blank_line
+            )
+            follows_blank_line = block.ends_with_blank_line(separator)  # its parser may blank lines
+            yield block
             line += line_count
         remainder = content[end:size]
         if len(remainder) > (1 if is_last else MAX_RECORD_BYTES + size - scanned_size):

@@ -144,7 +144,7 @@ class _BlockParser:
 
     def split_first_block(self, block: Block) -> list[Block]:
         """Keep the first rows for _plan_blocks. Only they need be text if the rest is large."""
-        sample = cut_block(block, self._header.separator, _SAMPLE_BYTES)
+        sample = cut_block(block, separator := self._header.separator, _SAMPLE_BYTES)
         size, line_count = len(sample.content), sample.line_count
         if not self._request.number_columns or not 0 < _MIN_SPLIT_FACTOR * size < len(
             block.content
@@ -153,7 +153,8 @@ class _BlockParser:
             return [block]
         self._sample = self._sample or sample
         first_line, rest_count = block.first_line + line_count, block.line_count - line_count
-        return [sample, Block(block.content[size:], first_line, rest_count, block.is_last)]
+        rest = Block(block.content[size:], first_line, rest_count, block.is_last)
+        return [sample, rest._replace(follows_blank_line=sample.ends_with_blank_line(separator))]
 
     def parse_block(self, block: Block) -> Chunk:
         separator, field_count = self._header.separator, len(self._header.names)

@@ -83,9 +83,10 @@ class BlockRecords:
 
     def remove_headings(self) -> list[int]:
         """Blank each note of one field that follows a blank line, and return the line numbers."""
+        previous_stops = np.append(-1 if self.block.follows_blank_line else 0, self.spans[:, 1])
         rows = [
             row
-            for row in (np.flatnonzero(self.spans[1:, 0] > self.spans[:-1, 1]) + 1).tolist()
+            for row in np.flatnonzero(self.spans[:, 0] > previous_stops[:-1]).tolist()
             if len(fields := self.read_fields(row)) == 1 < self._field_count
             and _NOTE_PATTERN.fullmatch(fields[0])
         ][:_MAX_NOTE_COUNT]
