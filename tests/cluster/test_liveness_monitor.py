@@ -12,6 +12,7 @@ import psutil
 import pytest
 
 from exactring.cluster.network import certificates
+from tests.faults.scenario import override_options
 from tests.support import hung_mount
 from tests.support.commands import COMMAND_TIMEOUT_S, is_alive, run_command, write_job_file
 from tests.support.waiting import wait_until
@@ -38,7 +39,8 @@ def start_monitored_coordinator(directory, *options, code="", prefix=(), stderr=
     """Yield the process and its monitor."""
     command = *prefix, sys.executable, "-c", f"{PRELUDE}{code}\nimport exactring.__main__"
     command += "coordinator", write_job_file(directory / "job.toml"), "--run-dir", directory / "run"
-    command += "--failure-timeout", "1", "--listen", "127.0.0.1:0", *options
+    command += "--failure-timeout", "1", "--listen", "127.0.0.1:0"
+    command = override_options(command, options)
     with subprocess.Popen(command, start_new_session=True, stderr=stderr) as process:
 
         def find_monitor():
