@@ -3,6 +3,10 @@
 import itertools
 import os
 import shutil
+import subprocess
+import sys
+import time
+from contextlib import ExitStack
 
 import pytest
 from msgspec.structs import replace
@@ -16,15 +20,18 @@ from exactring.errors import InputError, MismatchError
 from exactring.saved_state.checksums import write_checksums
 from exactring.storage.backups.store import MANIFEST_TIMEOUT_S, BackupStore
 from exactring.storage.blob_store import PART_BYTES
+from exactring.storage.commit_record import hash_content
 from exactring.storage.directories.history import HistoryStore
+from exactring.storage.directories.run_directory import read_cluster_info
 from tests.support.backups import flip_bit, train_job
 from tests.support.cli.job_edits import count_next_exclusions, prepare_customers, write_customer_job
 from tests.support.cluster.handover_copies import TIMEOUT_S
 from tests.support.cluster.handover_copies import create_directories as create_directories
-from tests.support.commands import run_command
+from tests.support.commands import COMMAND_TIMEOUT_S, run_command, start_machine, wait_for_status
 from tests.support.jobs import build_job
 from tests.support.ledgers import build_ledger
 from tests.support.records import build_history
+from tests.support.waiting import wait_until
 
 pytestmark = pytest.mark.slow
 
@@ -147,3 +154,44 @@ def test_value_is_added_beside_the_records_of_another(tmp_path):
     status = train_job(write_customer_job(job, "C7", "C8"), run, "--backup", backup)
     assert status["chain_hash"] == train_job(job, tmp_path / "reference")["chain_hash"]
     assert count_next_exclusions(tmp_path, backup, "next") == 20
+
+
+def test_paused_collection_keeps_the_blobs_of_a_later_writer(tmp_path, monkeypatch):
+    prepare_customers(tmp_path, "dataset", 100)
+    job, store = write_customer_job(tmp_path / "job.toml"), BackupStore(tmp_path / "backup")
+    train_job(job, tmp_path / "run", "--backup", store.directory)
+    collect_garbage, resumed_at_s = store.blobs.collect_garbage, time.time() + 3600
+
+    def collect_after_pause(*arguments):
+        store.blobs.add_blob(b"later")
+        monkeypatch.setattr(time, "time", lambda: resumed_at_s)
+        collect_garbage(*arguments)
+
+    monkeypatch.setattr(store.blobs, "collect_garbage", collect_after_pause)
+    store.delete_old_steps(12, ())
+    assert store.blobs.has_blob(hash_content(b"later"))
+
+
+def test_blobs_that_are_collected_before_their_manifest_are_written_again(tmp_path):
+    program = """
+from exactring.storage.backups.store import BackupStore
+write_manifest = BackupStore.write_manifest
+def write_after_collection(self, *arguments):
+    self.blobs.collect_garbage(())
+    write_manifest(self, *arguments)
+BackupStore.write_manifest = write_after_collection
+import exactring.__main__
+"""
+    prepare_customers(tmp_path, "dataset", 100)
+    job, run = write_customer_job(tmp_path / "job.toml", "C7"), tmp_path / "run"
+    command = sys.executable, "-c", program, "coordinator", job, "--run-dir", run
+    options = "--listen", "127.0.0.1:0", "--backup", tmp_path / "backup"
+    with ExitStack() as stack:
+        process = stack.enter_context(subprocess.Popen([*command, *options]))
+        stack.callback(process.kill)
+        url = wait_until(lambda: read_cluster_info(run), COMMAND_TIMEOUT_S).url
+        for name in "ab":
+            start_machine(stack, url, tmp_path / name)
+        wait_for_status(url, lambda status: status.backup_step == 12)
+    shutil.rmtree(tmp_path / "dataset")
+    assert api.export(tmp_path / "backup", tmp_path / "bundle").step == 12

@@ -3,6 +3,7 @@
 import errno
 import os
 import random
+import time
 import tracemalloc
 
 import pytest
@@ -92,7 +93,7 @@ def test_garbage_collection_spares_retained_recent_and_foreign_files(store):
     foreign_names = ["erased.csv", f"{other_hash}.job"]
     for name in (*foreign_names, f".{HASH}.01234567.tmp"):
         (store.directory / name).touch()
-    store.collect_garbage([HASH], min_age_s=60)
+    store.collect_garbage([HASH], cutoff_unix_s=time.time() - 60)
     assert len(os.listdir(store.directory)) == 6
     store.collect_garbage([HASH])
     assert set(os.listdir(store.directory)) == {HASH, *foreign_names}

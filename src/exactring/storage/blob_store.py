@@ -8,7 +8,6 @@ but it is not damage, so its error is raised if no other copy is intact.
 import hashlib
 import io
 import re
-import time
 import zlib
 from collections.abc import Callable, Collection, Iterable, Iterator
 from contextlib import AbstractContextManager, contextmanager, suppress
@@ -200,15 +199,20 @@ class BlobStore:
                     counts[blob_hash] = path.stat().st_size // PART_BYTES
         return counts
 
-    def collect_garbage(self, retained_hashes: Collection[str], min_age_s: float = 0.0) -> None:
-        """Delete the other blobs, also unfinished ones. Files with other names stay."""
+    def collect_garbage(
+        self, retained_hashes: Collection[str], cutoff_unix_s: float | None = None
+    ) -> None:
+        """Delete the other blobs, also unfinished ones. Files with other names stay.
+
+        So do the blobs that were written from cutoff_unix_s on.
+        """
         with suppress(OSError):
             for blob_hash, path in [] if self.directory.is_symlink() else self._list_files():
                 is_used = blob_hash in retained_hashes and (
                     path.name == blob_hash or not self.has_blob(blob_hash)
                 )
                 with suppress(OSError):
-                    if not (is_used or (min_age_s and _measure_age_s(path) < min_age_s)):
+                    if not (is_used or (cutoff_unix_s and _read_mtime_s(path) >= cutoff_unix_s)):
                         path.unlink()
                         self._verified.pop(path.name, None)
 
@@ -252,8 +256,8 @@ def open_run_blobs(directory: Path) -> BlobStore:
     return BlobStore(directory / "preprocessing")
 
 
-def _measure_age_s(path: Path) -> float:
-    return time.time() - path.stat().st_mtime_ns / 1e9
+def _read_mtime_s(path: Path) -> float:
+    return path.stat().st_mtime_ns / 1e9
 
 
 def _write_first_intact(

@@ -202,6 +202,8 @@ class BackupWriter:
             raise ExactringError(
                 f"step {history.record.step} in {store.directory} differs from what was written"
             )
+        # Until the manifest named them, another writer may have collected some.
+        await _call_in_thread(lambda: self._blobs.copy_to_backup(store, history))
         return True
 
     async def _upload_archives(

@@ -367,6 +367,7 @@ class BackupStore:
 
     def _collect_blobs(self) -> None:
         """Delete none unless every manifest shows what it needs. A new one may be in flight."""
+        cutoff_unix_s = time.time() - MANIFEST_TIMEOUT_S  # first, since this process may be paused
         manifest_count, manifests = len(self._list_manifests()), list(self.read_manifests())
         hashes: set[str] = set()
         for record, job in ((item.record, item.job) for item in manifests):
@@ -377,7 +378,7 @@ class BackupStore:
             hashes.update(list_referenced_blobs(record, job, self.blobs.read_blob))
         if hashes and manifest_count <= len(manifests):
             for store in self.blobs, self.spare_blobs:
-                store.collect_garbage(hashes, MANIFEST_TIMEOUT_S)
+                store.collect_garbage(hashes, cutoff_unix_s)
 
     def _choose_kept_steps(self, steps: list[int]) -> list[int]:
         """Return the first of steps and the next intact ones; the first ones if too few are."""
