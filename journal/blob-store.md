@@ -23,7 +23,7 @@ The leader has no I/O, so it sees only hashes. It asks for a part, and the serve
 
 Vocabularies and the dataset's bitmap stay off the voters: any dataset with the job's hash has them. Lists of keys are not covered by that hash, so they go to voters.
 At first they went to all. With 15 voters that is 15 transfers through the coordinator before the first publication, and another at each change of voters. Now three have them.
-A new coordinator whose dataset lacks a list, and that hears from none of the three, refuses the job.
+A new coordinator whose dataset lacks a list, and that hears from none of the three in 12T, refuses the job. The first version had [several bugs](bugs/new-key-lists-outside-the-lineage.md).
 
 One run each of `train` (12 steps, two machines) on a busy host, with the same dataset and a padded list:
 
@@ -45,8 +45,3 @@ workers, beside training, is the next step if lists of that size become ordinary
 
 One verified copy in a backup seemed enough. The old layout happened to have the lineage twice, and without that a single flipped bit made a backup impossible to resume: no dataset has the job's
 excluded values. `test_damaged_preprocessing_files_are_replaced_from_the_dataset` found it. The small blobs that nothing can replace are now stored twice on purpose.
-
-## Scripts whose set-up no longer fits
-
-`altered_lineage_drops_exclusion` and `damaged_lineage_drops_exclusion` damage `HASH.lineage`, which is no longer written. Pointed at the lineage's blob, both pass in both variants.
-`test_value_without_records_survives_an_edit_and_a_damaged_lineage` and `test_backup_survives_one_damaged_copy_of_each_file_outside_the_dataset_hash` have the same triggers.

@@ -227,3 +227,16 @@ Each known issue of the README has a strict expected failure, and each expected 
 | Cells that may be a respelled or rounded excluded key, or that enter a range only by their spelling | Yes; [four cases](bugs/new-codes-refused-as-respelled-keys.md) are a known issue |
 | A job's dates without an offset, on a column that `prepare` read as local midnights; a released date whose order is unknown | Yes, if the days of UTC or that order were meant |
 | Numbers among the dates of a data frame | No: they became dates of 1970 |
+
+## The blob store, the package hash and outside services
+
+An independent review of the changes since d4ffc713. Those that the table omits are as strict or stricter.
+
+| Test | Verdict |
+|---|---|
+| `test_the_dataset_only_repairs_a_notation_without_a_checksum` | **Weaker** for a run from before d4ffc713: a flipped byte gives another package hash, and no repair. Not restored, since the repair was a guess; `compatibility.md` has the limit |
+| The rest of `test_resumed_sidecars.py` | As strict, and its cases of a lost coordinator now pass. A dataset without a sidecar is a **new refusal** |
+| The xfail for an exclusion after the last step | **Weaker**: a warning, not a refusal. That bundle equals an honest one, so the old test could not pass |
+| `test_damaged_revision_file_ends_the_term_and_blames_no_disk` | Rightly deleted: the leader holds no file. No test damages a part between its check and its transmission |
+| The xfail for a leader that loses a save's reports | Stricter: real processes, and two terms |
+| `test_blobs_of_a_replaced_revision_are_deleted_everywhere` changed `C8` to `C100` | It avoided a [bug](bugs/new-merged-ranges-refuse-an-edit.md), which is fixed and has its own test |

@@ -1,4 +1,7 @@
-"""The digest tables of the other datasets with which a run was started (journal/blob-store.md)."""
+"""The digest tables of the other datasets with which a run was started.
+
+See journal/bugs/new-key-lists-outside-the-lineage.md.
+"""
 
 from pathlib import Path
 
