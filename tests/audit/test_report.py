@@ -26,8 +26,6 @@ from tests.support.bundles import edit_summary, forge_ledger, remove_checkpoint,
 from tests.support.ingest.reused_key_drift import SMALL_KEYS, WEEK_2, build_rows
 from tests.support.loan_runs import build_loans
 
-MISORDERED = pytest.mark.xfail(strict=True, reason="these numbers are compared as written")
-
 
 class Page(HTMLParser):
     def __init__(self, path):
@@ -259,8 +257,12 @@ def test_time_range_is_not_rounded_to_float32(tmp_path, monkeypatch, cells, expe
         ["date=31.12.2022", "date=31.01.2023", "date=28.02.2023"],
         ["date=12-31-2022", "date=01-31-2023", "date=02-01-2023"],
         ["date=2022-12-31", "date=2023-01-31", "date=2023-02-01"],
-        pytest.param(["year=2022/day=9/month=1", "year=2022/day=1/month=2"], marks=MISORDERED),
-        pytest.param(["month=122022", "month=012023"], marks=MISORDERED),
+        ["year=2022/day=9/month=1", "year=2022/day=1/month=2"],
+        ["month=122022", "month=012023"],
+        ["month=201812", "month=201901", "month=202001"],
+        ["date=31122022", "date=20012023", "date=01022023"],
+        ["date=12312022", "date=01312023", "date=02012023"],
+        ["date=20181231", "date=20200101"],
     ],
 )
 def test_partition_window_is_chronological(partitions):

@@ -26,6 +26,8 @@ MAX_CURVE_COUNT = 24  # of a model without constraints; every constrained column
 _MAX_CURVE_PRODUCTS = 10**12  # a few core-seconds; a larger model averages fewer rows
 # The time partitions that have a year, and then the others by decreasing length of their period.
 _PERIOD_PATTERNS = r"(?:year|vintage|cohort|y+m+d*)=|=.*\d{4}", "quarter=", "month=", "week=", ""
+# 122022 or 31122022, but not 202012
+_PACKED_YEAR_LAST = re.compile(r"=(?!(?:19|20)\d{4}\b)(\d\d)(\d\d)?((?:19|20)\d\d)(?=/|$)")
 _SYNTHETIC_LEVELS = tuple(range(-INT8_LIMIT, INT8_LIMIT + 1))
 
 
@@ -115,8 +117,9 @@ def _label_levels(column: NumericColumn) -> list[str]:
 def find_partition_window(sources: Sequence[SourceRecord]) -> tuple[str, str] | None:
     """Return the first and last of the sources' time partitions, such as year=2024/month=3."""
     partitions = sorted({"/".join(list_time_partitions(source)) for source in sources} - {""})
-    is_month_first = any(re.search(r"=\d\d?[-._](?:1[3-9]|[23]\d)[-._]", x) for x in partitions)
-    partitions.sort(key=lambda partition: _list_time_numbers(partition, is_month_first))
+    texts = {item: _PACKED_YEAR_LAST.sub(r"=\1-\2-\3", item) for item in partitions}
+    is_month_first = any(re.search(r"=\d\d?[-._](?:1[3-9]|[23]\d)[-._]", x) for x in texts.values())
+    partitions.sort(key=lambda partition: _list_time_numbers(texts[partition], is_month_first))
     return (partitions[0], partitions[-1]) if partitions else None
 
 
@@ -127,7 +130,10 @@ def _list_time_numbers(partition: str, is_month_first: bool) -> list[int]:
         return next(i for i, item in enumerate(_PERIOD_PATTERNS) if re.search(item, part))
 
     parts, numbers = partition.lower().split("/"), []
-    for part in sorted(parts, key=rank_period) if rank_period(parts[0]) else parts:
+    # A second year, such as a vintage, starts another date, which is less significant.
+    year_indices = [index for index, part in enumerate(parts) if rank_period(part) == 0]
+    stop = year_indices[1] if len(year_indices) > 1 else len(parts)
+    for part in sorted(parts[:stop], key=rank_period) + parts[stop:]:
         items = re.findall(r"\d+", part.partition("=")[2])
         if len(items[0]) <= 2 and len(items[-1]) == 4:
             items = [items[-1], *items[:-1]] if is_month_first else items[::-1]
