@@ -2,6 +2,7 @@
 
 import json
 import random
+from unittest import mock
 
 import numpy as np
 import pyarrow as pa
@@ -10,9 +11,12 @@ import pytest
 
 from exactring import api
 from exactring.audit.rebuild import rebuild_dataset
+from exactring.datasets.stored_exclusions import read_dataset_exclusions
 from exactring.datasets.stored_lineage import read_dataset_lineage
 from exactring.errors import MismatchError
+from exactring.ingest.encode.part_writer import pack_rows
 from tests.support.audit.rebuild import (
+    JOB,
     ROW_COUNT,
     build_bundle,
     build_options,
@@ -23,6 +27,8 @@ from tests.support.audit.rebuild import (
     write_rows,
 )
 from tests.support.exclusions import exclude_values
+
+MAX_DELETED_COUNT_NAME = "exactring.ingest.rebuild.record_indices.MAX_DELETED_RECORD_COUNT"
 
 
 def test_a_restated_label_is_located_without_any_exclusion(tmp_path):
@@ -49,6 +55,24 @@ def test_a_possible_conversion_is_never_silent(tmp_path, old, new):
     assert "records 0 to 39, the columns ['note'] were edited, or converted" in warning
 
 
+def test_a_wholly_excluded_file_of_a_later_week_may_be_deleted(tmp_path):
+    sources = [write_rows(tmp_path / f"{index}.csv", build_rows(index)) for index in range(2)]
+    api.prepare(sources, tmp_path / "first", label=build_options(keys=["id"], ignore=[]))
+    fields = {"preprocessing": tmp_path / "first", "excluded_rows": [(30, 2 * ROW_COUNT)]}
+    bundle = build_bundle(tmp_path, sources, ignore=[], **fields)
+    assert len(rebuild_dataset(bundle, sources[0], tmp_path / "rebuilt").unmatched_sources) == 1
+
+
+def test_deleted_records_are_encoded_in_bounded_chunks(tmp_path, monkeypatch):
+    tables = [pa.concat_tables(map(build_rows, x)) for x in (range(30), [30], range(31, 60))]
+    sources = [write_rows(tmp_path / f"{index}.csv", rows) for index, rows in enumerate(tables)]
+    bundle = build_bundle(tmp_path, sources, keys=["id"], excluded_rows=[(0, 1205), (1235, 2400)])
+    monkeypatch.setattr(MAX_DELETED_COUNT_NAME, 70)
+    with mock.patch("exactring.ingest.encode.stage.pack_rows", wraps=pack_rows) as spy:
+        rebuild_dataset(bundle, sources[1], tmp_path / "rebuilt")
+    assert max(len(call.args[2]) for call in spy.call_args_list) == ROW_COUNT + 70
+
+
 @pytest.mark.parametrize("seed", range(6))
 def test_each_file_may_be_erased_in_its_own_way(tmp_path, use_small_buffers, seed):
     generator, tables = random.Random(seed), list(map(build_rows, range(36)))
@@ -70,7 +94,11 @@ def test_each_file_may_be_erased_in_its_own_way(tmp_path, use_small_buffers, see
         patch.setattr("exactring.datasets.pages.MAX_GROUP_COUNT", 1 << 20)
         patch.setattr("exactring.datasets.pages.MAX_PAGE_BYTES", 1024)
         bundle = build_bundle(tmp_path, paths, **options)
-        for attempt in range(3):
+        for attempt in range(5):
+            if attempt == 3:
+                patch.setattr(MAX_DELETED_COUNT_NAME, 10)
+            if attempt == 4:
+                patch.setattr("exactring.ingest.scan.parsed_rows.MAX_CACHE_BYTES", 0)
             for path, table, mask in zip(paths, tables, masks, strict=True):
                 blanked = table.take(pa.array(np.arange(240), mask=mask))
                 write_file(path, generator.choice([table, blanked, table.filter(~mask)]))
@@ -174,3 +202,25 @@ def test_files_with_different_spellings_of_a_key_rebuild(tmp_path, key_formats, 
     bundle = build_bundle(tmp_path, sources, excluded_filters=filters, **fields)
     result = rebuild_dataset(bundle, sources, tmp_path / "rebuilt")
     assert (result.manifest.excluded_ranges, result.warnings) == (((5, 6), (45, 46)), [])
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize(
+    ("key_format", "selection"),
+    [
+        ("L{}", 'minimum = "L20"\nmaximum = "L22"'),
+        ("+{}", 'values = ["17", "+18"]'),
+        ("9000000{}", "values = [900000016]"),
+        ("19{}-03-01", "values = [1917-03-01]"),
+        ("{}0", 'minimum = 450\nmaximum = "inf"'),
+    ],
+)
+def test_job_exclusions_of_each_key_type_rebuild(tmp_path, key_format, selection):
+    keys = [key_format.format(10 + index) for index in range(ROW_COUNT)]
+    source = write_rows(tmp_path / "loans.csv", build_rows(0).set_column(0, "id", [keys]))
+    job_text = f'{JOB}[[data.exclusions]]\ncolumn = "id"\n{selection}'
+    filters = [exclude_values("id", keys[5])]
+    bundle = build_bundle(tmp_path, source, job_text, keys=["id"], excluded_filters=filters)
+    assert rebuild_dataset(bundle, source, tmp_path / "rebuilt").warnings == []
+    expected = read_dataset_exclusions(tmp_path / "dataset")
+    assert read_dataset_exclusions(tmp_path / "rebuilt") == expected

@@ -19,7 +19,11 @@ from exactring.ingest.dataset_output import is_io_error
 from exactring.ingest.options import normalize_name
 from exactring.ingest.plan.read_plan import ReadPlan
 from exactring.ingest.plan.split_reader import read_chunks
-from exactring.ingest.rebuild.record_indices import IncludedRecords, RecordLocator
+from exactring.ingest.rebuild.record_indices import (
+    IncludedRecords,
+    RecordLocator,
+    split_long_chunks,
+)
 from exactring.ingest.sources.arrow_types import is_byte_type
 from exactring.ingest.sources.chunk import Chunk, Mask
 from exactring.ingest.sources.file_hashes import SourceHasher, get_file_size
@@ -150,8 +154,8 @@ class SplitHasher:
         if source.format != "csv":  # there, the other columns decide which lines are records
             used_names = frozenset(_list_used_names(plan) - {plan.label})
             request = dataclasses.replace(request, required_columns=(), ignored_columns=used_names)
-        cells = CellTree()
-        for tree in map_chunks(hash_chunk, read_chunks(plan, split, request)):
+        cells, chunks = CellTree(), read_chunks(plan, split, request)
+        for tree in map_chunks(hash_chunk, split_long_chunks(self._locator, chunks)):
             cells = merge_trees([cells, tree])
         if not cells.subtrees or cells.subtrees[-1].stop != first_index + len(is_included):
             raise InputError(f"{source.name} has another count of rows with its ignored columns")

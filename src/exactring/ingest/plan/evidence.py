@@ -43,6 +43,9 @@ def gather_evidence(plan: ReadPlan, chunk: Chunk, features: Features | None) -> 
         excluded_notation = gather_notation_evidence(
             plan, replace(chunk, table=compared, rows=rows)
         )
+    if chunk.is_table_repeated:  # its first chunk counted these included rows as excluded
+        excluded_index_sum -= int(np.arange(row_count).sum()) + row_count * chunk.first_index
+        row_count = 0
     fields = chunk.table.schema if chunk.separator and chunk.row_count else ()
     converted = frozenset(item.name for item in fields if not may_hold_text(item.type))
     currencies = chunk.notation.currencies.copy()  # other threads add to it

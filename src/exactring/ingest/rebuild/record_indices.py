@@ -1,6 +1,7 @@
 """The global indices of the rows of files from which excluded records may have been deleted."""
 
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
+from dataclasses import replace
 from typing import NamedTuple
 
 import numpy as np
@@ -9,7 +10,10 @@ import pyarrow as pa
 from exactring.errors import InputError
 from exactring.ingest.keys.selection import Selection
 from exactring.ingest.sources.chunk import Chunk, Mask
+from exactring.job.arrays import Int64Array
 from exactring.numerics.sampling.excluded_records import ExcludedRecords
+
+MAX_DELETED_RECORD_COUNT = 1 << 18  # in one chunk; each needs the memory of an encoded record
 
 
 class IncludedRecords(NamedTuple):
@@ -40,25 +44,54 @@ class RecordLocator(NamedTuple):
         return self.excluded.included_count < self.excluded.record_count
 
     def match_included_rows(self, chunk: Chunk) -> Mask:
-        layout = self.layouts[chunk.cursor.source_index]
-        if not layout.has_excluded_rows:
-            return np.ones(chunk.row_count, np.bool_)
-        stop = layout.first_index + chunk.cursor.source_row_count
-        return ~self.excluded.build_mask(stop - chunk.row_count, stop)
+        layout, mask = self.layouts[chunk.cursor.source_index], np.ones(chunk.row_count, np.bool_)
+        if layout.has_excluded_rows:
+            stop = layout.first_index + chunk.cursor.source_row_count
+            mask &= ~self.excluded.build_mask(stop - chunk.row_count, stop)
+        if records := chunk.record_range:
+            indices = self._find_indices(chunk, np.arange(chunk.row_count))
+            mask &= (records.start <= indices) & (indices < records.stop)
+        return mask
 
     def locate_records(self, chunk: Chunk) -> IncludedRecords:
-        """The results for consecutive chunks cover all records, also those that have no row."""
+        records = chunk.record_range or self.find_records(chunk)
+        included = chunk.take_rows(np.flatnonzero(self.match_included_rows(chunk)))
+        is_excluded = self.excluded.build_mask(records.start, records.stop)
+        return IncludedRecords(included, records.start, ~is_excluded)
+
+    def find_records(self, chunk: Chunk) -> range:
+        """The results for consecutive tables cover all records, also those that have no row."""
         layout, stop_row = self.layouts[chunk.cursor.source_index], chunk.cursor.source_row_count
         if stop_row > layout.row_count:
             raise InputError(f"{chunk.source_name} has more than {layout.row_count} rows")
-        rows = np.array([stop_row - chunk.row_count, stop_row])
-        indices = layout.first_index + rows
-        if not layout.has_excluded_rows:
-            indices = self.excluded.find_included(layout.first_rank + rows[rows < layout.row_count])
-        start = int(indices[0]) if rows[0] > 0 else layout.first_index * (chunk.first_index > 0)
-        stop = int(indices[1]) if stop_row < layout.row_count else layout.stop_index
-        included = chunk.take_rows(np.flatnonzero(self.match_included_rows(chunk)))
-        return IncludedRecords(included, start, ~self.excluded.build_mask(start, stop))
+        is_first, is_last = stop_row == chunk.row_count, stop_row == layout.row_count
+        indices = self._find_indices(chunk, np.array([0] if is_last else [0, chunk.row_count]))
+        start = layout.first_index * (chunk.first_index > 0) if is_first else int(indices[0])
+        return range(start, layout.stop_index if is_last else int(indices[1]))
+
+    def _find_indices(self, chunk: Chunk, rows: Int64Array) -> Int64Array:
+        """Return the global indices of the ascending rows, which count from the start of chunk."""
+        layout = self.layouts[chunk.cursor.source_index]
+        source_rows = rows + (chunk.cursor.source_row_count - chunk.row_count)
+        if layout.has_excluded_rows:
+            return layout.first_index + source_rows
+        return self.excluded.find_included(layout.first_rank + source_rows)
+
+
+def split_long_chunks(locator: RecordLocator | None, chunks: Iterator[Chunk]) -> Iterator[Chunk]:
+    """Repeat each chunk that stands for too many deleted records, once for each range of them."""
+
+    def iterate_chunks(locator: RecordLocator) -> Iterator[Chunk]:
+        for chunk in chunks:
+            records, size = locator.find_records(chunk), chunk.row_count + MAX_DELETED_RECORD_COUNT
+            if len(records) <= size:
+                yield chunk
+                continue
+            for offset in range(0, len(records), size):
+                record_range = records[offset : offset + size]
+                yield replace(chunk, record_range=record_range, is_table_repeated=offset > 0)
+
+    return chunks if locator is None else iterate_chunks(locator)
 
 
 def restore_selection(selection: Selection, records: IncludedRecords) -> Selection:

@@ -35,6 +35,7 @@ from exactring.ingest.keys.evidence import KeyEvidence
 from exactring.ingest.keys.selection import Selection
 from exactring.ingest.plan.evidence import ReadEvidence, gather_evidence, merge_evidence
 from exactring.ingest.plan.split_reader import read_split
+from exactring.ingest.rebuild.record_indices import split_long_chunks
 from exactring.ingest.scan.parsed_rows import (
     ParsedRows,
     list_cached_indices,
@@ -115,7 +116,7 @@ def map_parsed_rows(
         if reader is None:
             for index in scan.split_indices:
                 chunks = read_split(plan.read_plan, index, converts_numbers=True)
-                yield from map_chunks(parse_chunk, chunks)
+                yield from map_chunks(parse_chunk, split_long_chunks(plan.locator, chunks))
             return
         if is_last_use:
             path.unlink(missing_ok=True)
@@ -145,6 +146,7 @@ class _Scanner:
     def _scan_chunks(self, index: int, hasher: SplitHasher) -> bool:
         result, evidence, keys = self.result, ReadEvidence(), KeyEvidence()
         chunks = read_split(hasher.plan, index, result.warnings.append, converts_numbers=True)
+        chunks = split_long_chunks(self._plan.locator, chunks)
         with closing(map_chunks(self._scan_chunk, map(hasher.record_columns, chunks))) as items:
             for item in items:
                 evidence = merge_evidence(evidence, item.read_evidence)
@@ -208,7 +210,7 @@ class _Scanner:
         if plan.vocabularies is None:
             position = records.first_index, selection.is_included, plan.min_record_count
             return result._replace(sample_ranks=write_candidates(self._writer, values, *position))
-        if included.row_count == chunk.row_count:
+        if plan.locator or included.row_count == chunk.row_count:  # a rebuild removes no key
             return result
         excluded = chunk.take_rows(np.flatnonzero(~selection.is_included))
         return result._replace(excluded_missing_counts=self._count_excluded_keys(excluded))

@@ -123,6 +123,9 @@ class Chunk:
     line_count: int = 0  # of a CSV block, with the lines that are no records
     # The number_columns of a CSV file whose floats may have had a decimal point in the text.
     fraction_names: frozenset[str] = frozenset()
+    # In a rebuild, a table beside many deleted records has one chunk for each range of records.
+    record_range: range | None = None
+    is_table_repeated: bool = False  # true for all those chunks but the first
 
     @property
     def row_count(self) -> int:
