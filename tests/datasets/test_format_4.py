@@ -1,5 +1,7 @@
 import json
 import random
+import subprocess
+import sys
 
 import msgspec
 import numpy as np
@@ -193,3 +195,16 @@ def test_an_open_source_survives_a_repair_with_other_parts(output):
     write_dataset(output, rows, [100, 650])
     assert np.array_equal(source.read_batch(indices).levels, rows.batch.levels[indices])
     assert {path.name for path in output.glob("part-*")} == list_part_names(output)
+
+
+def test_more_parts_than_descriptors_name_the_limit(tmp_path, monkeypatch):
+    monkeypatch.setattr("exactring.ingest.encode.part_writer.MIN_PARTED_DATASET_BYTES", 0)
+    write_dataset(tmp_path / "dataset", build_rows(50_000), range(5000, 50_000, 5000))
+    program = f"""
+import os, pathlib, resource
+from exactring.datasets.dataset import DatasetSource
+resource.setrlimit(resource.RLIMIT_NOFILE, [len(os.listdir("/proc/self/fd")) + 3] * 2)
+DatasetSource(pathlib.Path({str(tmp_path / "dataset")!r}), None)
+"""
+    result = subprocess.run([sys.executable, "-c", program], capture_output=True, text=True)
+    assert "raise the hard limit of open files" in result.stderr.splitlines()[-1]

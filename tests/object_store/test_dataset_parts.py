@@ -1,18 +1,22 @@
 """Tasks store the parts of a dataset straight in its prefix."""
 
 import itertools
+from contextlib import contextmanager, nullcontext
+from unittest import mock
 
 import numpy as np
 import pytest
 
 from exactring.datasets.dataset import PageReader
+from exactring.datasets.key_files import KeyFile
 from exactring.datasets.manifest import hash_manifest
 from exactring.datasets.parts import list_part_names
-from exactring.datasets.remote_dataset import RemoteDataset
+from exactring.datasets.remote_dataset import RemoteDataset, read_records_version
 from exactring.datasets.shard_cache import ShardCache, cache_metadata
 from exactring.errors import InputError
-from exactring.ingest.dataset_output import stage_dataset
-from exactring.object_store import parse_path
+from exactring.ingest.dataset_output import CHECKPOINT_NAME, stage_dataset
+from exactring.ingest.encode.part_writer import has_part_files
+from exactring.object_store import S3Path, parse_path
 from tests.support.object_store.object_store_writers import read_objects
 from tests.support.parted_datasets import (
     assert_has_rows,
@@ -53,6 +57,14 @@ def use_separate_hosts(monkeypatch, tmp_path):
     monkeypatch.setattr("tempfile.gettempdir", create_host_directory)
 
 
+@contextmanager
+def delay_deletions():
+    with mock.patch.object(S3Path, "unlink", autospec=True) as unlink:
+        yield
+    for call in unlink.call_args_list:
+        call.args[0].unlink()
+
+
 def assert_is_complete(output, rows):
     assert_has_rows(output, rows)
     assert {path.name for path in output.glob("part-*")} == list_part_names(output)
@@ -87,11 +99,56 @@ def test_another_dataset_is_refused_and_leaves_no_parts(output):
     assert read_objects(output) == expected
 
 
-@pytest.mark.parametrize("rows", [ROWS, OTHER_ROWS], ids=["same", "other"])
-def test_a_command_whose_parts_were_deleted_changes_nothing(output, use_separate_hosts, rows):
+def test_a_command_whose_parts_were_deleted_changes_nothing(output, use_separate_hosts):
     with pytest.raises(InputError, match="another"), stage_dataset(output) as root:
-        stage_files(plan_parts(output, root, rows), rows, [200])
+        stage_files(plan_parts(output, root, OTHER_ROWS), OTHER_ROWS, [200])
         write_dataset(output, ROWS, [400])
+    assert_is_complete(output, ROWS)
+
+
+@pytest.mark.parametrize("is_delayed", [False, True])
+def test_a_concurrent_command_keeps_the_committed_parts(output, use_separate_hosts, is_delayed):
+    with delay_deletions() if is_delayed else nullcontext(), stage_dataset(output) as root:
+        stage_files(plan_parts(output, root, ROWS), ROWS, [200])
+        write_dataset(output, ROWS, [400])
+        expected = list_part_names(output)
+    assert list_part_names(output) == expected
+    assert_is_complete(output, ROWS)
+
+
+def test_a_delayed_deletion_removes_no_part_of_a_later_command(output):
+    with delay_deletions():
+        for cut in (200, 400, 200):
+            write_dataset(output, ROWS, [cut])
+    assert_is_complete(output, ROWS)
+
+
+def test_a_refused_command_deletes_only_its_own_parts(output, use_separate_hosts):
+    with stage_dataset(output) as root:
+        stage_files(plan_parts(output, root, ROWS), ROWS, [400])
+        expected = read_objects(output)
+        with pytest.raises(InputError, match="drift"), stage_dataset(output) as other_root:
+            for start, stop in (0, 400), (400, 800):
+                run_encode_task(plan_parts(output, other_root, ROWS), ROWS, start, stop)
+            raise InputError("drift")
+        assert read_objects(output) == expected
+    assert_is_complete(output, ROWS)
+
+
+@pytest.mark.parametrize("has_commit", [False, True])
+def test_a_resumed_command_keeps_its_parts_until_a_commit(output, tmp_path, has_commit):
+    with pytest.raises(KeyboardInterrupt), stage_dataset(output) as root:
+        summary = run_encode_task(plan_parts(output, root, ROWS), ROWS, 0, 400)
+        (root / CHECKPOINT_NAME).touch()
+        raise KeyboardInterrupt
+    with delay_deletions():
+        if has_commit:
+            with mock.patch("tempfile.gettempdir", return_value=str(tmp_path)):
+                write_dataset(output, ROWS, [200])
+        with stage_dataset(output) as root:
+            plan = plan_parts(output, root, ROWS)
+            assert has_part_files(plan, summary) != has_commit
+            stage_files(plan, ROWS, [400])
     assert_is_complete(output, ROWS)
 
 
@@ -110,6 +167,29 @@ def test_a_damaged_part_is_named_and_repaired_by_other_tasks(output, damage):
     write_dataset(output, ROWS, [100, 650])
     assert np.array_equal(dataset.read_batch(indices).levels, expected.levels)
     assert_is_complete(output, ROWS)
+
+
+def test_threads_that_reload_the_part_table_together_both_get_the_new_one(output):
+    write_dataset(output, ROWS, [400])
+    dataset = RemoteDataset(output, PageReader(output, None))
+    expected = dataset.read_pages(range(1))
+    write_dataset(output, ROWS, [200])
+
+    def read_version_after_another_reload(*arguments):
+        patch.stop()
+        dataset.check_records()
+        return read_records_version(*arguments)
+
+    name = "exactring.datasets.remote_dataset.read_records_version"
+    (patch := mock.patch(name, read_version_after_another_reload)).start()
+    assert np.array_equal(dataset.read_pages(range(1)), expected)
+
+
+def test_an_open_key_file_follows_a_repeated_prepare(output):
+    keys = KeyFile(output, write_dataset(output, ROWS, [400]), 0)
+    expected = list(keys.iterate_keys())
+    write_dataset(output, ROWS, [200])
+    assert list(keys.iterate_keys()) == expected
 
 
 def test_shards_span_parts(output, tmp_path):

@@ -17,6 +17,7 @@ from exactring.datasets.targets import MASKED_TARGET, TARGET_SCALE
 from exactring.ingest.dataset_output import STAGED_DATASET_NAME, stage_dataset
 from exactring.ingest.encode.part_commit import commit_parts
 from exactring.ingest.encode.part_writer import PartPlan, PartSummary, pack_rows, write_part
+from exactring.ingest.part_owners import read_part_owner
 from exactring.job.arrays import Batch
 from exactring.object_store import S3Path
 
@@ -77,7 +78,8 @@ def build_rows(row_count, seed=0, target_kinds=(), has_weights=False, numeric_co
 
 def plan_parts(output, root, rows):
     (root / STAGED_DATASET_NAME).mkdir(exist_ok=True)
-    plan = PartPlan(output, root, rows.preprocessing, len(rows.keys), {"id": "text"})
+    name_prefix = read_part_owner(root).name_prefix
+    plan = PartPlan(output, root, rows.preprocessing, len(rows.keys), {"id": "text"}, name_prefix)
     return pickle.loads(pickle.dumps(plan))
 
 

@@ -1,5 +1,6 @@
 """Random reads of a prepared dataset. Each page is verified every time that it is read."""
 
+import errno
 import hashlib
 import os
 import weakref
@@ -171,7 +172,7 @@ class _OpenFiles:
     def __init__(self, directory: Path, reader: PageReader) -> None:
         records = locate_file(directory / RECORDS_NAME, reader.layout.file_bytes)
         descriptors: dict[str, int] = {}
-        weakref.finalize(self, _close_descriptors, descriptors)
+        close_descriptors = weakref.finalize(self, _close_descriptors, descriptors)
         if len(records.file_sizes) > 1:
             raise_open_file_limit()
         for name, byte_count in records.file_sizes.items():
@@ -179,7 +180,12 @@ class _OpenFiles:
                 check_regular_file(directory / name)
                 descriptors[name] = descriptor = os.open(directory / name, os.O_RDONLY)
             except OSError as error:
-                raise InputError(f"cannot read dataset file: {error}") from error
+                close_descriptors()  # the error's traceback would keep them open
+                advice = (
+                    f"; the dataset has {len(records.file_sizes)} files of records, so raise the "
+                    "hard limit of open files (ulimit -Hn) by twice that count"
+                ) * (error.errno == errno.EMFILE)
+                raise InputError(f"cannot read dataset file: {error}{advice}") from error
             check_file_size(directory / name, os.fstat(descriptor).st_size, byte_count)
             # Read-ahead would only evict pages that are needed.
             os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_RANDOM)

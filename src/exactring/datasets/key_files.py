@@ -36,7 +36,8 @@ class KeyFile:
         check_file_size(path, len(index), index_bytes)
         self._entries, self._record_count = np.frombuffer(index, INDEX_ENTRY), manifest.record_count
         self._offsets = np.concatenate([[0], self._entries["byte_count"].cumsum()])
-        self._file = locate_file(directory / get_keys_name(column_index), int(self._offsets[-1]))
+        self._path = directory / get_keys_name(column_index)
+        self._file = locate_file(self._path, int(self._offsets[-1]))
 
     def iterate_keys(
         self, start: int = 0, stop: int | None = None
@@ -55,7 +56,11 @@ class KeyFile:
 
     def _read_blocks(self, blocks: range) -> pa.Array:
         start, stop = self._offsets[[blocks.start, blocks.stop]].tolist()
-        content = bytearray(self._file.read_range(start, stop - start))
+        try:
+            content = bytearray(self._file.read_range(start, stop - start))
+        except InputError:  # a repeated `prepare` may have written other parts
+            self._file = locate_file(self._path, int(self._offsets[-1]))
+            content = bytearray(self._file.read_range(start, stop - start))
         for block in blocks:
             offset, entry = int(self._offsets[block]), self._entries[block]
             lines = memoryview(content)[offset - start :][: entry["byte_count"]]

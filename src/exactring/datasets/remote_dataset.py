@@ -33,7 +33,8 @@ class RemoteDataset:
         self.reader, self.records_path = reader, directory / RECORDS_NAME
         self._directory = directory
         self._records: DatasetFile | None = None
-        self._version: ObjectVersion | None = None
+        # One attribute, so that no thread pairs a table of parts with another one's version.
+        self._loaded: tuple[ObjectVersion, DatasetFile] | None = None
 
     def read_batch(self, indices: Int64Array, thread_state_address: int = NO_THREAD_STATE) -> Batch:
         layout = self.reader.layout
@@ -49,7 +50,7 @@ class RemoteDataset:
             if bad_page in bad_pages:
                 offset = bad_page * self.reader.layout.stored_page_bytes
                 raise self.reader.build_page_error(self._get_records().get_path(offset), bad_page)
-            self._records = None  # a repeated `prepare` may have written other parts
+            self._records = self._loaded = None  # a repeated `prepare` writes other parts
             bad_pages.add(bad_page)
 
     def _download_pages(self, table: PageTable) -> int | None:
@@ -66,15 +67,17 @@ class RemoteDataset:
 
     def check_records(self, limits: RequestLimits = READ_LIMITS) -> DatasetFile:
         """Ask the store for the records' object, which must have the expected size, or parts."""
-        records, self._records = self._records, None
+        loaded, self._records = self._loaded, None
         version = read_records_version(self._directory, limits)
         byte_count = self.reader.layout.file_bytes
         if version.name.key.endswith(RECORDS_NAME):
             check_file_size(self.records_path, version.st_size, byte_count)
             records = DatasetFile(self.records_path, byte_count)
-        elif records is None or version != self._version:
+        elif loaded is None or version != loaded[0]:
             records = locate_file(self.records_path, byte_count)
-        self._records, self._version = records, version
+        else:
+            records = loaded[1]
+        self._records, self._loaded = records, (version, records)
         return records
 
     def read_pages(self, page_numbers: range) -> Bytes:
@@ -85,6 +88,7 @@ class RemoteDataset:
         try:
             content = records.read_range(*byte_range)
         except InputError:  # a repeated `prepare` may have written other parts
+            self._loaded = None
             content = self.check_records().read_range(*byte_range)
         return np.frombuffer(content, np.uint8).reshape(-1, page_bytes)
 

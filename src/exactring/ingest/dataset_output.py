@@ -6,7 +6,7 @@ import re
 import shutil
 import tempfile
 from collections.abc import Iterator, Set
-from contextlib import closing, contextmanager, suppress
+from contextlib import closing, contextmanager
 from pathlib import Path
 
 from exactring.datasets.bundle_files import check_outside_bundles
@@ -17,12 +17,13 @@ from exactring.datasets.output_directories import (
     move_content,
     needs_inner_staging,
 )
-from exactring.datasets.parts import PART_NAME_PATTERN, list_part_names
+from exactring.datasets.parts import PART_NAME_PATTERN, PARTS_NAME, list_part_names
 from exactring.errors import InputError
+from exactring.ingest.part_owners import PartOwner, assign_part_owner, delete_uncommitted_parts
 from exactring.object_store import S3Path, StoreUnavailableError
 from exactring.object_store.client import open_client
 from exactring.object_store.exclusive_upload import DirectoryUpload
-from exactring.system.files import create_directory, sync_directory
+from exactring.system.files import create_directory, sync_directory, write_durably
 from exactring.system.locks import DirectoryLock
 
 STAGED_DATASET_NAME = "dataset"
@@ -47,10 +48,17 @@ def stage_dataset(output: Path) -> Iterator[Path]:
     try:
         check_dataset_output(output)
         with _lock_staging(target) as root:
-            yield root
             if isinstance(output, S3Path):
-                _upload_dataset(root / STAGED_DATASET_NAME, output)
+                owner = assign_part_owner(root, output.resolve())
+                try:
+                    yield root
+                    _upload_dataset(root / STAGED_DATASET_NAME, output, owner)
+                except Exception as error:
+                    if not is_io_error(error):  # else a delayed request may still commit them
+                        delete_uncommitted_parts(owner, output.resolve())
+                    raise
             else:
+                yield root
                 _move_dataset(root / STAGED_DATASET_NAME, output)
     except OSError as error:
         raise InputError(f"cannot write --output {output}: {error}") from error
@@ -96,19 +104,19 @@ def _delete_other_files(directory: Path, pattern: re.Pattern[str], kept_names: S
             path.unlink()
 
 
-def _upload_dataset(staging: Path, output: S3Path) -> None:
-    """Parts are deleted only beside a manifest: before that, another command may commit them."""
-    target, part_names = output.resolve(), list_part_names(staging)
+def _upload_dataset(staging: Path, output: S3Path, owner: PartOwner) -> None:
+    target = output.resolve()
+    _check_existing_dataset(output, staging)
     upload = DirectoryUpload(staging, target, INDEX_NAME, MANIFEST_NAME, _DATASET_FILE_NAME)
-    try:
-        _check_existing_dataset(output, staging)
-    except InputError:
-        with suppress(InputError, StoreUnavailableError):
-            for name in part_names - list_part_names(target):
-                (target / name).unlink()
-        raise
+    upload.claim_target()
+    if (staging / PARTS_NAME).exists() and owner.has_later_commit(target):
+        write_durably(staging / PARTS_NAME, (target / PARTS_NAME).read_bytes())
+    part_names = list_part_names(staging)
+    _delete_other_files(staging, _PART_NAME, part_names)
+    # Listed before the commit, so that they include no part of a command that starts after it.
+    unused_names = upload.list_objects(_PART_NAME) - part_names
     upload.upload_files(part_names)
-    upload.delete_leftovers(_PART_NAME, part_names)
+    upload.delete_objects(unused_names)
 
 
 @contextmanager

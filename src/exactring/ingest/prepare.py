@@ -37,6 +37,7 @@ from exactring.ingest.keys.plan import list_compared_columns
 from exactring.ingest.lineage import build_lineage, write_lineage
 from exactring.ingest.options import Dialect, PrepareOptions
 from exactring.ingest.parent import ParentPackage
+from exactring.ingest.part_owners import read_part_owner
 from exactring.ingest.plan.draft import draft_plan
 from exactring.ingest.plan.duplicate_files import check_duplicate_files
 from exactring.ingest.plan.kinds import report_inferences
@@ -133,8 +134,8 @@ def prepare_dataset(
         fitted = fit_preprocessing(runner, scanned, options, parent, account, warn)
         runner.delete_files([x.path for x in scanned.scans] + [x.path for x in scanned.totals])
 
-        record_count = scanned.count_records()
-        part_plan = PartPlan(output, root, fitted.preprocessing, record_count, key_types)
+        record_count, prefix = scanned.count_records(), read_part_owner(root).name_prefix
+        part_plan = PartPlan(output, root, fitted.preprocessing, record_count, key_types, prefix)
         profile = parent.files.profile if parent and not rebuild else None
         manifest, restored_count = write_records(
             runner, scanned, fitted, part_plan, options, profile, warn

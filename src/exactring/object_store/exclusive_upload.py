@@ -65,17 +65,19 @@ class DirectoryUpload:
     ) -> None:
         self._source, self._target, self._pattern = source, target, leftover_pattern
         self._first_name, self._last_name, self._writer = first_name, last_name, uuid.uuid4().hex
-        paths = (path for path in source.rglob("*") if path.is_file())
-        self._names = {path.relative_to(source).as_posix() for path in paths}
+        self._is_claimed = False
 
     def upload_files(self, stored_names: Set[str] = frozenset()) -> None:
         """Raises InputError if another command writes target, or has completed other content.
 
         Each of stored_names must be in target already, unless it is below source.
         """
-        self._claim_target()
-        self._check_stored_objects(stored_names - self._names)
-        for name in sorted(self._names - {self._first_name, self._last_name}):
+        paths = (path for path in self._source.rglob("*") if path.is_file())
+        names = {path.relative_to(self._source).as_posix() for path in paths}
+        if not self._is_claimed:
+            self.claim_target()
+        self._check_stored_objects(stored_names - names)
+        for name in sorted(names - {self._first_name, self._last_name}):
             self._upload_file(name, self._check_ownership)
             try:
                 self._check_ownership()
@@ -84,25 +86,30 @@ class DirectoryUpload:
                 if self._has_other_result() and self._read_writer(name) == self._writer:
                     (self._target / name).unlink()
                 raise
-        self.delete_leftovers(self._pattern, self._names)
+        self.delete_objects(self.list_objects(self._pattern) - names)
         self._upload_file(self._last_name, self._check_ownership)
-        for name in self._names:  # a store may ignore the conditions
+        for name in names:  # a store may ignore the conditions
             self._check_ownership(name)
         self._check_stored_objects(stored_names)
 
-    def delete_leftovers(self, pattern: re.Pattern[str], kept_names: Set[str]) -> None:
-        for path in self._target.rglob("*"):
-            name = path.relative_to(self._target).as_posix()
-            if path.is_file() and pattern.fullmatch(name) and name not in kept_names:
-                self._check_ownership()
-                path.unlink()
+    def list_objects(self, pattern: re.Pattern[str]) -> set[str]:
+        paths = (path for path in self._target.rglob("*") if path.is_file())
+        return set(
+            filter(pattern.fullmatch, (x.relative_to(self._target).as_posix() for x in paths))
+        )
+
+    def delete_objects(self, names: Set[str]) -> None:
+        for name in sorted(names):
+            self._check_ownership()
+            (self._target / name).unlink()
 
     def _check_stored_objects(self, names: Set[str]) -> None:
         """A former owner deletes the objects that it does not need."""
         if names and not names <= {path.name for path in self._target.iterdir()}:
             raise self._build_conflict_error()
 
-    def _claim_target(self) -> None:
+    def claim_target(self) -> None:
+        """Become the owner. Raises InputError if target has other complete content."""
         path, previous_content, previous_writer = self._target / self._first_name, b"", ""
 
         def read_previous_claim() -> None:
@@ -119,6 +126,7 @@ class DirectoryUpload:
                 file.flush()
                 _upload_conditionally(path, Path(file.name), previous_writer, self._check_ownership)
             raise self._build_conflict_error()
+        self._is_claimed = True
 
     def _has_other_result(self) -> bool:
         path, own_path = self._target / self._last_name, self._source / self._last_name

@@ -40,7 +40,7 @@ def commit_parts(plan: PartPlan, summaries: Iterable[PartSummary]) -> Manifest:
         items = [summary.files[file_index] for summary in summaries]
         extents = _write_remaining_groups(directory / file.name, file, items)
         if plan.has_parts:
-            table[file.name] = _convert_to_part(directory / file.name, extents)
+            table[file.name] = _convert_to_part(plan, directory / file.name, extents)
         index = b"".join(entries for _, entries in extents)
         write_durably(directory / file.index_name, index)
         index_hashes.append(hashlib.sha256(index).hexdigest())
@@ -121,9 +121,11 @@ def _write_remaining_groups(
     return extents
 
 
-def _convert_to_part(path: Path, extents: Sequence[tuple[Extent, bytes]]) -> list[Extent]:
+def _convert_to_part(
+    plan: PartPlan, path: Path, extents: Sequence[tuple[Extent, bytes]]
+) -> list[Extent]:
     """Name path by its content, so that replacing PARTS_NAME alone switches to other parts."""
     entries = b"".join(entries for extent, entries in extents if extent.name == path.name)
-    name = compute_part_name(entries, path.stat().st_size)
+    name = compute_part_name(plan.name_prefix, entries, path.stat().st_size)
     path.replace(path.with_name(name))  # stage_dataset deletes it if no extent is in it
     return [replace(e, name=name) if e.name == path.name else e for e, _ in extents]

@@ -1,8 +1,8 @@
 """The output of one encode task: its parts of the records and of each key file.
 
-A part has the whole groups of the task's rows, and is named by its content. So a repeated or late
-task can only store the same bytes again. The rows of a group that the task shares with a neighbour
-go into its summary, and part_commit.py writes those groups.
+A part has the whole groups of the task's rows, and is named by its command and content. So a
+repeated or late task can only store the same bytes again. The rows of a group that the task shares
+with a neighbour go into its summary, and part_commit.py writes those groups.
 """
 
 import dataclasses
@@ -51,6 +51,7 @@ class PartPlan:
     preprocessing: Preprocessing
     record_count: int
     key_types: Mapping[str, KeyType]  # in the order of the key files
+    name_prefix: str  # of read_part_owner(staging_root)
 
     @functools.cached_property
     def layout(self) -> PageLayout:
@@ -138,15 +139,17 @@ def write_part(plan: PartPlan, first_index: int, chunks: Iterable[PackedRows]) -
 
 
 def has_part_files(plan: PartPlan, summary: PartSummary) -> bool:
-    """Return whether the parts of summary, which an interrupted command stored, still exist."""
-    names = (file.part_name for file in summary.files)
-    return all((plan.part_directory / name).is_file() for name in names if name)
+    """Return whether the parts of summary, from an interrupted command, can be committed."""
+    return all(
+        name.startswith(f"part-{plan.name_prefix}") and (plan.part_directory / name).is_file()
+        for name in filter(None, (file.part_name for file in summary.files))
+    )
 
 
-def compute_part_name(index_entries: bytes, byte_count: int) -> str:
+def compute_part_name(name_prefix: str, index_entries: bytes, byte_count: int) -> str:
     """The hashes of its groups identify a part, so its bytes are not hashed again."""
     digest = hashlib.sha256(index_entries + byte_count.to_bytes(8, "little"))
-    return f"part-{digest.hexdigest()}.bin"
+    return f"part-{name_prefix}{digest.hexdigest()[len(name_prefix) :]}.bin"
 
 
 def _write_files(
@@ -162,14 +165,14 @@ def _write_files(
         for contents in chunks:
             for writer, content in zip(writers, contents, strict=True):
                 writer.add_rows(content)
-        return [_store_part(*item, target) for item in zip(writers, outputs, strict=True)]
+        return [_store_part(*item, plan) for item in zip(writers, outputs, strict=True)]
 
 
-def _store_part(writer: GroupWriter, output: BinaryIO, target: Path) -> FileSummary:
+def _store_part(writer: GroupWriter, output: BinaryIO, plan: PartPlan) -> FileSummary:
     if not (byte_count := output.tell()):
         return FileSummary(writer.head, writer.get_tail())
-    entries = bytes(writer.index_entries)
-    name = compute_part_name(entries, byte_count)
+    entries, target = bytes(writer.index_entries), plan.part_directory
+    name = compute_part_name(plan.name_prefix, entries, byte_count)
     if isinstance(target, S3Path):
         output.flush()
         upload_immutable_file(target / name, Path(output.name))
