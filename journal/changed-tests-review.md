@@ -240,3 +240,16 @@ An independent review of the changes since d4ffc713. Those that the table omits 
 | `test_damaged_revision_file_ends_the_term_and_blames_no_disk` | Rightly deleted: the leader holds no file. No test damages a part between its check and its transmission |
 | The xfail for a leader that loses a save's reports | Stricter: real processes, and two terms |
 | `test_blobs_of_a_replaced_revision_are_deleted_everywhere` changed `C8` to `C100` | It avoided a [bug](bugs/new-merged-ranges-refuse-an-edit.md), which is fixed and has its own test |
+
+## Dataset format 4 and `rebuild`, since d4ffc713
+
+The independent test of these parts compared each of their test functions with its released text, and looked for a successor of each test that was pinned to format 3.
+
+| Test | Verdict |
+|---|---|
+| The tests of `rebuild` on formats 3 and 4; the resumed rebuild; the UUID beside texts | Stricter |
+| One unmatched source instead of two; `columns ['note']`; copied lists of exclusions; renamed attributes | As strict |
+| The pinned tests of a job's exclusions on numbers, dates and ranges | **Weaker**: format 4 had only text keys. **Restored** as `test_job_exclusions_of_each_key_type_rebuild` |
+| `test_days_beside_local_midnights_rebuild` | As strict for format 3. Reader 5 refuses that input in `prepare` as ambiguous |
+| `test_altered_fields.py` | As strict for format 4, whose counts and cell hashes are claims. It no longer alters a `notation.json` of format 3 |
+| The fault tests with an object store | Unchanged, so they have format 2 and no parts. Parts had [one run by hand](bugs/new-commands-share-part-names.md) |

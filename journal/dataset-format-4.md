@@ -64,7 +64,8 @@ Our first version kept the shared groups in `records.bin`, beside the table of p
 between them damaged a good dataset. Now the shared groups are a part too, and `parts.json` is the only switch. Unlisted parts are deleted only after the manifest exists,
 because until then a concurrent command may commit them. That command checks for its parts before and after its own commit.
 
-**Left:** a deletion that the network delays past another command's whole commit of the same dataset removes a part. Readers name it, and `prepare` repairs it.
+Names by content alone [lost a part to a delayed deletion](bugs/new-commands-share-part-names.md), so in an object store they also have a prefix for each command.
+
 Each uploaded part is read back, because some stores accept a damaged body. A local reader keeps one descriptor for each part.
 
 ## Keys and targets

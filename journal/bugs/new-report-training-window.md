@@ -13,4 +13,6 @@
 
 **Cost.** No hash changes. An earlier dataset stored only the rounded range, and keeps it.
 
-**Still open.** That rounded range, and the order of `month=012023` and `year/day/month`, have expected failures.
+**Later.** `month=012023` and `date=31012023` are split before their year; no valid value that starts with its year ends in `19YY` or `20YY`. The periods of `year/day/month` are sorted by their length.
+
+**Still open.** The rounded range of commit e7e2432 cannot be recovered: `20230316` may have been the 15th, 16th or 17th. It is a limit of that commit's data, with an expected failure.

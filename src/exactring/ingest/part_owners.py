@@ -1,7 +1,8 @@
-"""Which command a part in an object store belongs to (journal/dataset-format-4.md, "Parts").
+"""Which command a part in an object store belongs to.
 
 Each part's name starts with its command's random prefix. A commit deletes the other parts that
-preceded it, and no later commit lists one of those. So a delayed deletion is harmless.
+preceded it, and no later commit lists one of those. So a delayed deletion is harmless
+(journal/bugs/new-commands-share-part-names.md).
 """
 
 import secrets
