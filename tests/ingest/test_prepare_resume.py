@@ -2,6 +2,7 @@
 
 import dataclasses
 import errno
+import hashlib
 import os
 import signal
 import subprocess
@@ -103,6 +104,21 @@ def test_checkpoint_is_used_only_if_nothing_changed(
     assert (prepare_dataset(inputs, output, options).resumed_at is None) == (change != "none")
     prepare_dataset(inputs, tmp_path / "expected", options)
     assert read_files(output) == read_files(tmp_path / "expected")
+
+
+def test_task_file_with_a_flipped_bit_is_not_used(tmp_path, inputs, monkeypatch):
+    options, output = PrepareOptions(label="default", ignore=["zip"]), tmp_path / "actual"
+    with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt):
+        interrupt_saves(patch, 3)
+        prepare_dataset(inputs, output, options)
+    tasks = tmp_path / ".actual.partial" / "tasks"
+    for path in tasks.glob("?" * 64):
+        content = bytearray(path.read_bytes())
+        if hashlib.sha256(content).hexdigest() != path.name:  # else it has results, not arrays
+            content[3] ^= 0x20
+            path.write_bytes(content)
+    actual = prepare_dataset(inputs, output, options)
+    assert actual == prepare_dataset(inputs, tmp_path / "expected", options)
 
 
 @requires_s3

@@ -111,7 +111,10 @@ def test_tasks_run_in_other_processes(preparer, monkeypatch):
 
 @pytest.mark.usefixtures("use_small_buffers")
 @pytest.mark.parametrize("seed", range(3))
-def test_merged_samples_and_counts_equal_those_of_one_sequential_pass(preparer, seed, monkeypatch):
+@pytest.mark.parametrize("max_cache_bytes", [0, 1 << 30])
+def test_merged_samples_and_counts_equal_those_of_one_sequential_pass(
+    preparer, seed, monkeypatch, max_cache_bytes
+):
     sample_again = mock.create_autospec(numeric_stage._sample_again)
     sample_again.side_effect = numeric_stage._sample_again
     monkeypatch.setattr(numeric_stage, "_sample_again", sample_again)
@@ -121,6 +124,7 @@ def test_merged_samples_and_counts_equal_those_of_one_sequential_pass(preparer, 
     )
     expected_records = preparer.read_records()
     inputs = write_random_files(preparer.directory / "loans", table, seed)
+    monkeypatch.setattr("exactring.ingest.scan.parsed_rows.MAX_CACHE_BYTES", max_cache_bytes)
     actual = preparer.prepare_inputs(inputs, **options)
     assert actual.manifest.preprocessing == expected.manifest.preprocessing
     assert_batches_equal(preparer.read_records(), expected_records)

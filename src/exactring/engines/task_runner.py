@@ -41,7 +41,7 @@ class Completed(NamedTuple, Generic[Result]):
 class _Checkpoint(msgspec.Struct):
     fingerprint: str
     result_hashes: list[str] = []  # each names a file with a line for each of some tasks
-    file_sizes: dict[str, int] = {}
+    file_hashes: dict[str, str] = {}
 
 
 class TaskRunner:
@@ -66,7 +66,7 @@ class TaskRunner:
             if checkpoint_path.exists():
                 checkpoint_path.unlink()
                 sync_directory(checkpoint_path.parent)
-        kept_names = {*self._checkpoint.result_hashes, *self._checkpoint.file_sizes}
+        kept_names = {*self._checkpoint.result_hashes, *self._checkpoint.file_hashes}
         for name in {*os.listdir(directory)} - kept_names:
             (directory / name).unlink()
 
@@ -104,8 +104,8 @@ class TaskRunner:
 
     def delete_files(self, paths: Sequence[Path]) -> None:
         """Delete the files of tasks. Every task that reads one of them must have run."""
-        sizes = [self._checkpoint.file_sizes.pop(path.name, None) for path in paths]
-        if any(sizes):
+        hashes = [self._checkpoint.file_hashes.pop(path.name, None) for path in paths]
+        if any(hashes):
             self._save_checkpoint(frozenset(paths))
         for path in paths:
             path.unlink(missing_ok=True)
@@ -118,7 +118,7 @@ class TaskRunner:
             if path.exists():
                 with path.open("rb") as file:
                     os.fsync(file.fileno())
-                checkpoint.file_sizes[path.name] = path.stat().st_size
+                checkpoint.file_hashes[path.name] = _hash_file(path)
         lines = b"".join(b"%s %s\n" % (k.encode(), encode_value(self._results[k])) for k in keys)
         checkpoint.result_hashes.append(hashlib.sha256(lines).hexdigest())
         write_durably(self._directory / checkpoint.result_hashes[-1], lines)
@@ -128,8 +128,8 @@ class TaskRunner:
     def _read_checkpoint(self, fingerprint: str | None) -> tuple[_Checkpoint, dict[str, bytes]]:
         content = read_checked_file(self._checkpoint_path)
         checkpoint, results = msgspec.msgpack.decode(content, type=_Checkpoint), {}
-        sizes = {name: (self._directory / name).stat().st_size for name in checkpoint.file_sizes}
-        if (checkpoint.fingerprint, checkpoint.file_sizes) != (fingerprint, sizes):
+        hashes = {name: _hash_file(self._directory / name) for name in checkpoint.file_hashes}
+        if (checkpoint.fingerprint, checkpoint.file_hashes) != (fingerprint, hashes):
             raise ValueError(f"{self._checkpoint_path} is of another command or of other files")
         for name in checkpoint.result_hashes:
             lines = (self._directory / name).read_bytes()
@@ -156,3 +156,8 @@ def read_checked_file(path: Path) -> bytes:
     if hashlib.sha256(stored[_DIGEST_BYTES:]).digest() != stored[:_DIGEST_BYTES]:
         raise ValueError(f"{path} is damaged")
     return stored[_DIGEST_BYTES:]
+
+
+def _hash_file(path: Path) -> str:
+    with path.open("rb") as file:
+        return hashlib.file_digest(file, "sha256").hexdigest()

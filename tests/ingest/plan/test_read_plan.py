@@ -12,7 +12,7 @@ import pytest
 
 from exactring.engines.engine import LocalEngine
 from exactring.errors import InputError
-from exactring.ingest.options import Dialect, PrepareOptions
+from exactring.ingest.options import ColumnFilter, Dialect, PrepareOptions
 from exactring.ingest.plan import split_reader
 from exactring.ingest.plan.draft import draft_plan
 from exactring.ingest.plan.evidence import gather_evidence, merge_evidence
@@ -202,3 +202,16 @@ def test_heading_at_the_start_of_a_block_or_byte_range_is_skipped(preparer, blan
         for heading in ("", f"{blank_lines}Loans of the next region\n")
     )
     assert actual == expected
+
+
+@pytest.mark.xfail(strict=True, raises=InputError, reason="with its own mark, the row is included")
+def test_other_mark_in_a_row_that_only_the_decimal_comma_excludes(preparer):
+    lines = "".join(f"{6 + row}.123;{row},5;{row % 2}\n" for row in range(40))
+    filters = [ColumnFilter(column="amount", minimum="2000", maximum="5000")]
+    expected, actual = (
+        preparer.prepare_text(
+            f"amount;rate;default\n3.500;{rate};0\n{lines}", excluded_filters=filters
+        )
+        for rate in ("1,5", "1.5")
+    )
+    assert actual.dataset_hash == expected.dataset_hash
