@@ -253,3 +253,16 @@ The independent test of these parts compared each of their test functions with i
 | `test_days_beside_local_midnights_rebuild` | As strict for format 3. Reader 5 refuses that input in `prepare` as ambiguous |
 | `test_altered_fields.py` | As strict for format 4, whose counts and cell hashes are claims. It no longer alters a `notation.json` of format 3 |
 | The fault tests with an object store | Unchanged, so they have format 2 and no parts. Parts had [one run by hand](bugs/new-commands-share-part-names.md) |
+
+## Reader 5 and the task graph
+
+An independent review of the diff from d4ffc713. The tests that the table omits are as strict or stricter.
+
+| Test | Verdict |
+|---|---|
+| A short write of the row cache | It had no successor. **Restored** in `test_task_files.py` |
+| `test_row_cache_saves_a_read_…`, `test_checkpoint_is_used_only_if_nothing_changed` | They no longer ran the frozen readers. **Restored** for format 3 |
+| `test_interruptions_change_nothing` | Slightly **weaker**: format 3 lost period 2, and format 4 may resume in any pass with period 7. The files must still be equal |
+| `test_undecided_categories.py` | **New refusals**: `2.000` for a known `2`, in a file with semicolons, tabs or bars that shows no mark. The cell has two readings, as a number there has |
+| `test_week_without_a_weekday_is_its_first_day` | A **new refusal**: `2021-01` in an exclusion needs a week format of its own column |
+| `test_scoring_training_files.py`, the expected failure for a released bundle | Rightly pinned to the released formats; its twin covers the current ones |

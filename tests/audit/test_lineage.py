@@ -13,7 +13,8 @@ from exactring.audit.verify import verify_bundle
 from exactring.cluster.client import merge_event_logs
 from exactring.errors import InputError, MismatchError
 from exactring.ingest.options import ColumnFilter
-from exactring.saved_state.checksums import hash_file, write_checksums
+from exactring.saved_state.checksums import write_checksums
+from exactring.system.files import hash_file
 from tests.support.bundles import train_and_export
 from tests.support.commands import run_json_command
 from tests.support.loan_runs import build_loans

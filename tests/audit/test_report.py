@@ -21,7 +21,7 @@ from exactring.errors import InputError, MismatchError
 from exactring.ingest.distributions.histograms import ColumnHistograms
 from exactring.replay.result import RESULT_NAME
 from exactring.saved_state.bundle import Bundle
-from exactring.saved_state.checksums import hash_file
+from exactring.system.files import hash_file
 from tests.support.bundles import edit_summary, forge_ledger, remove_checkpoint, train_and_export
 from tests.support.ingest.reused_key_drift import SMALL_KEYS, WEEK_2, build_rows
 from tests.support.loan_runs import build_loans

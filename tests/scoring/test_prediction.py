@@ -13,8 +13,8 @@ from exactring.compat.dispatch import prepare_dataset
 from exactring.errors import InputError, MismatchError
 from exactring.ingest.options import PrepareOptions
 from exactring.saved_state.bundle import Bundle
-from exactring.saved_state.checksums import hash_file
 from exactring.scoring.prediction_files import write_predictions
+from exactring.system.files import hash_file
 from tests.support.bundles import train_and_export
 from tests.support.commands import run_command, run_json_command
 

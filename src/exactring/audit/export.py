@@ -28,7 +28,7 @@ from exactring.saved_state.bundle import (
     Bundle,
     BundleSummary,
 )
-from exactring.saved_state.checksums import hash_file, write_checksums
+from exactring.saved_state.checksums import write_checksums
 from exactring.saved_state.outputs import write_bundle_directory
 from exactring.saved_state.signatures import (
     SigningKey,
@@ -49,7 +49,7 @@ from exactring.storage.checkpoints.model_file import write_model_file
 from exactring.storage.checkpoints.store import CheckpointStore
 from exactring.storage.commit_record import EMPTY_HASH, CheckpointId, History
 from exactring.storage.ledger.entry import encode_entries
-from exactring.system.files import create_directory, replace_durably, write_durably
+from exactring.system.files import create_directory, hash_file, replace_durably, write_durably
 from exactring.system.version import read_version
 
 _RECORDED_PACKAGES = ("llvmlite", "msgspec", "numba", "numpy", "pyarrow")

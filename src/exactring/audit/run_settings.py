@@ -32,10 +32,10 @@ from exactring.object_store.client import PROBE_LIMITS
 from exactring.object_store.operations import read_version
 from exactring.replay.replay_directory import REPLAY_MARKER_NAME, reserve_replay_directory
 from exactring.saved_state.bundle import CHECKPOINTS_NAME, PREPROCESSING_NAME, Bundle, is_bundle
-from exactring.saved_state.checksums import hash_file
 from exactring.storage.blob_store import open_run_blobs
 from exactring.storage.directories.history import HistoryStore
 from exactring.storage.directories.run_directory import COORDINATOR_DIRECTORY
+from exactring.system.files import hash_file
 
 _logger = logging.getLogger(__name__)
 

@@ -19,7 +19,7 @@ import msgspec
 from exactring.engines.engine import Engine
 from exactring.engines.serialization import decode_value, encode_value, hash_value
 from exactring.system.decoding import DECODE_ERRORS
-from exactring.system.files import create_directory, sync_directory, write_durably
+from exactring.system.files import create_directory, hash_file, sync_directory, write_durably
 
 Result = TypeVar("Result")
 
@@ -118,7 +118,7 @@ class TaskRunner:
             if path.exists():
                 with path.open("rb") as file:
                     os.fsync(file.fileno())
-                checkpoint.file_hashes[path.name] = _hash_file(path)
+                checkpoint.file_hashes[path.name] = hash_file(path)
         lines = b"".join(b"%s %s\n" % (k.encode(), encode_value(self._results[k])) for k in keys)
         checkpoint.result_hashes.append(hashlib.sha256(lines).hexdigest())
         write_durably(self._directory / checkpoint.result_hashes[-1], lines)
@@ -128,7 +128,7 @@ class TaskRunner:
     def _read_checkpoint(self, fingerprint: str | None) -> tuple[_Checkpoint, dict[str, bytes]]:
         content = read_checked_file(self._checkpoint_path)
         checkpoint, results = msgspec.msgpack.decode(content, type=_Checkpoint), {}
-        hashes = {name: _hash_file(self._directory / name) for name in checkpoint.file_hashes}
+        hashes = {name: hash_file(self._directory / name) for name in checkpoint.file_hashes}
         if (checkpoint.fingerprint, checkpoint.file_hashes) != (fingerprint, hashes):
             raise ValueError(f"{self._checkpoint_path} is of another command or of other files")
         for name in checkpoint.result_hashes:
@@ -156,8 +156,3 @@ def read_checked_file(path: Path) -> bytes:
     if hashlib.sha256(stored[_DIGEST_BYTES:]).digest() != stored[:_DIGEST_BYTES]:
         raise ValueError(f"{path} is damaged")
     return stored[_DIGEST_BYTES:]
-
-
-def _hash_file(path: Path) -> str:
-    with path.open("rb") as file:
-        return hashlib.file_digest(file, "sha256").hexdigest()

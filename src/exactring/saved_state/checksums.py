@@ -1,18 +1,12 @@
 """Writing SHA256SUMS: the hash of every other file of a bundle, in the format of `sha256sum`."""
 
-import hashlib
 from pathlib import Path
 
 from exactring.datasets.bundle_files import CHECKSUMS_NAME, encode_checksums, list_file_names
 from exactring.system.background import ThreadExecutor
-from exactring.system.files import write_durably
+from exactring.system.files import hash_file, write_durably
 
 HASH_THREAD_COUNT = 8
-
-
-def hash_file(path: Path) -> str:
-    with path.open("rb") as file:
-        return hashlib.file_digest(file, "sha256").hexdigest()
 
 
 def write_checksums(directory: Path) -> None:

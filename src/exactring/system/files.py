@@ -5,6 +5,7 @@ is created here, with no access for group and others unless EXACTRING_UMASK gran
 """
 
 import errno
+import hashlib
 import os
 import re
 import secrets
@@ -135,3 +136,8 @@ def stage_directory(target: Path) -> Iterator[Path]:
 
 def _build_temporary_path(path: Path) -> Path:
     return path.with_name(f".{path.name}.{secrets.token_hex(4)}{TEMPORARY_SUFFIX}")
+
+
+def hash_file(path: Path) -> str:
+    with path.open("rb") as file:
+        return hashlib.file_digest(file, "sha256").hexdigest()
