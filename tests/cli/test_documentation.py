@@ -15,7 +15,9 @@ from exactring.numerics.weights_hash import hash_master_chunk
 
 ROOT = Path(__file__).parents[2]
 DOCUMENT_PATHS = sorted(
-    path for pattern in ("*.md", "docs/**/*.md", "benchmarks/*.md") for path in ROOT.glob(pattern)
+    path
+    for pattern in ("*.md", "docs/**/*.md", "benchmarks/*.md", "journal/README.md")
+    for path in ROOT.glob(pattern)
 )
 
 

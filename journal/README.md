@@ -1,0 +1,139 @@
+# Journal
+
+Each entry records one decision: the problem, the options with their numbers, and what failed. It describes the code of its time, so its paths and names may have changed.
+The [manual](../README.md#manual) describes the present. [`bugs/`](bugs/) has the bugs, each with its cause and the check that found it.
+
+## Arithmetic and model quality
+
+- [number-formats](number-formats.md): The network's integer formats, with one exponent for each sample's deltas.
+- [optimizer-arithmetic](optimizer-arithmetic.md): AdamW without division or square root.
+- [numerics-version-2](numerics-version-2.md): Level tables and rates by tensor, because the float twin of version 1 was a weak model.
+- [backward-sampling](backward-sampling.md): Only a weighted sample of the small errors runs backward.
+- [sample-stream](sample-stream.md): A batch is a list of runs, with a digest that telescopes.
+- [weights-hash](weights-hash.md): A SHA-256 tree with 512-byte leaves.
+- [model-quality](model-quality.md): The integer model against its float32 twin.
+- [large-batch](large-batch.md): The rule for rates at 16 times the batch.
+- [init](init.md): Cross-validated trials, because one rule by size is not enough.
+- [column-selection](column-selection.md): Omitted columns keep first-layer weights of zero.
+- [monotonic](monotonic.md): Constraints that hold for every input, by the signs of the weights.
+
+## Kernels and one host
+
+- [numba-kernels](numba-kernels.md): Integer GEMM from Numba intrinsics.
+- [native-tasks](native-tasks.md): Parallel loops inside kernels, on threads without the GIL.
+- [sparse-gemm](sparse-gemm.md): Skipping zero activations.
+- [slice-speed](slice-speed.md): The forward and backward pass against its roofline.
+- [optimizer-kernel](optimizer-kernel.md): Two buffers for dense chunks, and an undo log for embedding rows.
+- [one-host-step](one-host-step.md): Why one worker's 16 threads were idle.
+- [one-host-speed](one-host-speed.md): The roofline on one host, and the distance to ten times the peer.
+- [start-up](start-up.md): Import once, then fork.
+
+## Communication
+
+- [sharded-state](sharded-state.md): A few holders for each chunk.
+- [ring-shape](ring-shape.md): A grid of rings instead of a flat one; replaced by [striped-rings](striped-rings.md).
+- [direct-exchange](direct-exchange.md): Direct exchange, because bandwidth is limited for each pair of machines; now an option.
+- [striped-rings](striped-rings.md): The default collective: rings of fixed strides over all machines.
+- [ring-step](ring-step.md): A step as a static graph of tasks.
+- [ring-packing](ring-packing.md): Lossless packing of sums and differences.
+- [factor-exchange](factor-exchange.md): Sending a gradient's factors instead of its sums.
+- [group-sizes](group-sizes.md): The size of factor groups at any machine count.
+- [embedding-rows](embedding-rows.md): Fetching embedding rows instead of copying the tables.
+- [link-io](link-io.md): Which threads serve the sockets.
+- [summary-tree](summary-tree.md): The summary's round trip through a tree.
+- [overlapped-steps](overlapped-steps.md): The all-reduce runs during the next forward pass.
+- [shared-weights](shared-weights.md): One copy of the dense weights for each machine; later removed.
+- [prompt-machines](prompt-machines.md): Samples only for machines with low latency; measured and removed.
+- [capacity-model](capacity-model.md): The estimates of `plan`.
+
+## Consensus and storage
+
+- [commit-protocol](commit-protocol.md): The machines' commit records are authoritative, not the control store.
+- [control-store](control-store.md): SQLite or etcd for elections, and as one more witness.
+- [voters](voters.md): 15 voters, and a leader whose work is linear.
+- [choosing-the-head](choosing-the-head.md): Without a stored record, wait for every voter; two cases that no rule decides.
+- [cluster-record](cluster-record.md): The current commit record lists and adopts the inactive runs.
+- [saving](saving.md): The workers choose the saved step, inside a step.
+- [machine-record](machine-record.md): One mirrored record instead of a data directory's loose files.
+- [blob-store](blob-store.md): One store for files that are named by their hash.
+- [zones](zones.md): Disjoint groups of holders across zones.
+- [spare-copies](spare-copies.md): Spare copies on few sets of machines.
+- [spare-save-headroom](spare-save-headroom.md): How little free space a spare save needs.
+- [backups](backups.md): Holders upload shards to a backup outside the cluster.
+
+## Membership and health
+
+- [membership-changes](membership-changes.md): Copying live state while training runs.
+- [machine-lifecycle](machine-lifecycle.md): One state machine for launch, leave and run switch; exit code 6.
+- [handover](handover.md): A generation in which leaving machines compute but hold nothing.
+- [handover-confirmation](handover-confirmation.md): A machine is released only after its peers have confirmed its copies.
+- [next-job](next-job.md): A machine keeps its ended run, and joins the next job.
+- [reconnection](reconnection.md): How long a leader waits for workers after a partition.
+- [gray-failures](gray-failures.md): Detecting hung and slow machines.
+- [quarantine-policy](quarantine-policy.md): One policy, with blame that decays.
+- [publication-watchdog](publication-watchdog.md): Ending a term that publishes nothing.
+- [integrity-checks](integrity-checks.md): Checksums against flipped bits and faulty cores.
+- [row-checks](row-checks.md): Recomputing a few rows in every step.
+- [credentials](credentials.md): One shared certificate for mutual TLS.
+- [local-access](local-access.md): Loopback peers are identified by their user.
+
+## Input and datasets
+
+- [input-rules](input-rules.md): What `prepare` infers, and what it refuses.
+- [whole-column-input](whole-column-input.md): Types and notations come from all of a column's values.
+- [misread-inputs](misread-inputs.md): Grouped amounts, periods, sentinels and subtotals.
+- [ambiguous-inputs](ambiguous-inputs.md): Inputs that cannot be refused, because a correct one has the same bytes.
+- [read-plan](read-plan.md): Draft a plan from the first rows, and repeat the splits that it misread.
+- [prepare](prepare.md): The speed of the sequential reader; replaced by [prepare-graph](prepare-graph.md).
+- [prepare-graph](prepare-graph.md): `prepare` as repeatable tasks.
+- [dataset-pages](dataset-pages.md): Each page carries its own hash path.
+- [dataset-format-4](dataset-format-4.md): Parts that tasks write alone, shorter hash paths, and a target matrix.
+- [object-store](object-store.md): Cached shards, and pages that machines exchange ahead of time.
+- [drift](drift.md): Which differences of new rows from training are refused.
+
+## Exclusions
+
+- [weekly](weekly.md): What one week inherits from the last.
+- [scattered-exclusions](scattered-exclusions.md): Packed ranges and bitmaps.
+- [exact-exclusions](exact-exclusions.md): One comparison of keys for every route.
+- [accounted-keys](accounted-keys.md): Detecting changed keys instead of listing their spellings.
+
+## Audit and scoring
+
+- [audit-bundle](audit-bundle.md): What a bundle and a replay prove.
+- [signatures](signatures.md): Raw Ed25519 over `SHA256SUMS`.
+- [lineage](lineage.md): The source files and options, outside the hash chain.
+- [cell-hashes](cell-hashes.md): Telling an erasure from an edit.
+- [package-hash](package-hash.md): One hash of all that scoring reads.
+- [parallel-audit](parallel-audit.md): One process for each interval of a replay.
+- [supported-versions](supported-versions.md): Replaying on other library versions and another architecture.
+- [model-use](model-use.md): The best checkpoint, and scoring one row.
+- [reason-codes](reason-codes.md): Shapley values against a baseline from the bundle.
+- [comparison](comparison.md): Paired confidence intervals from a histogram of scores.
+- [weighted-metrics](weighted-metrics.md): Sample weights only with `evaluate --weighted`.
+- [float-export](float-export.md): The float graph rounds as the integer model does.
+
+## Code and tests
+
+- [layout](layout.md): The layers of the source, and why `compat/` is above `ingest/`.
+- [fault-testing](fault-testing.md): Checking the promises from outside.
+- [model-check](model-check.md): An exhaustive search of the epoch and quorum rules.
+- [bit-flip-test](bit-flip-test.md): Why a test's bit flip caused no restart.
+- [bit-flip-campaign](bit-flip-campaign.md): Bit flips with default options, and in the coordinator.
+- [design-review](design-review.md): A search for duplicated logic.
+- [library-review](library-review.md): The code against its libraries' documentation, and fuzzing.
+- [changed-tests-review](changed-tests-review.md): Independent verdicts on replaced tests.
+- [promise-conflicts](promise-conflicts.md): Apparent conflicts between the promises and the manual.
+- [conflicting-statements](conflicting-statements.md): Verdicts on eight conflicts between promises.
+- [handover-weaker-promises](handover-weaker-promises.md): Whether six weakened promises and tests can be restored.
+- [leads](leads.md): The outcome of each unconfirmed observation of the independent tests.
+
+## Measurements
+
+- [peer](peer.md): Making PyTorch DDP a fair peer.
+- [baseline](baseline.md): The first complete version, and the gains against it.
+- [command-scaling](command-scaling.md): How each command scales with rows, steps and parameters.
+- [failure-cost](failure-cost.md): The cost of a failure, and of many workers.
+- [large-clusters](large-clusters.md): The first runs on 128, 512 and 999 machines.
+- [two-billion-rows](two-billion-rows.md): The whole job on two billion rows.
+- [superseded-measurements](superseded-measurements.md): Tables of released or replaced code, moved from the manual.
