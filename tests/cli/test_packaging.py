@@ -1,5 +1,6 @@
 """The built wheel works outside the checkout, and the documented files are valid."""
 
+import json
 import os
 import re
 import subprocess
@@ -8,12 +9,11 @@ import tomllib
 import zipfile
 from pathlib import Path
 
-import pyarrow.csv
 import pytest
 
 from exactring.cli.main import app
 from tests.support.commands import run_command, run_json_command
-from tests.support.loan_runs import LOAN_JOB, build_loans
+from tests.support.guides import run_both_guides, run_guide
 
 ROOT = Path(__file__).parents[2]
 
@@ -41,7 +41,7 @@ def test_version_is_that_of_the_installed_package(tmp_path, monkeypatch):
 
 @pytest.mark.slow
 @pytest.mark.parametrize("releases", ["pinned", "lowest"])
-def test_wheel_trains_with_only_its_declared_dependencies(tmp_path, releases):
+def test_wheel_runs_both_guides_with_only_its_declared_dependencies(tmp_path, releases):
     def run(*command):
         environment = {"PYTHONPATH": ""}
         result = subprocess.run(
@@ -62,25 +62,23 @@ def test_wheel_trains_with_only_its_declared_dependencies(tmp_path, releases):
     }
     run("venv/bin/pip", "install", *requirements[releases], wheel)
     assert run("venv/bin/exactring", "--version") == f"exactring {project['version']}\n"
-    loans, job = tmp_path / "loans.csv", tmp_path / "job.toml"
-    table = build_loans(2000, 0).append_column("loan_id", [[f"L{i}" for i in range(2000)]])
-    pyarrow.csv.write_csv(table, loans)
-    job.write_text(LOAN_JOB)
-    prepare = "prepare", loans, "--label=default", "--key=loan_id", "--exclude-value=loan_id=L7"
-    expected = run_json_command(*prepare, "--output", tmp_path / "expected.dataset")
-    assert expected["dataset_hash"] in run("venv/bin/exactring", *prepare, "--output=loans.dataset")
-    expected_hash = run_json_command("train", job, "--run-dir", tmp_path / "source")["chain_hash"]
+    lender, auditor = run_both_guides(tmp_path / "wheel", tmp_path / "venv/bin")
+    assert "steps replayed" in (auditor / "report.html").read_text()
+    (reference := tmp_path / "checkout").mkdir()
+    run_guide("weekly-job.md", reference, Path(sys.executable).parent)
+    for name in ("week-1.bundle", "week-2.bundle"):
+        expected = run_json_command("verify", reference / name)
+        output = run(
+            "venv/bin/exactring", "verify", lender / name, "--expect", expected["chain_hash"]
+        )
+        assert expected["dataset_hash"] in output
+        assert expected["package_hash"] in output
+    manifest = json.loads((lender / "week-2.dataset/manifest.json").read_text())
+    assert manifest["excluded_ranges"] == [[index, index + 1] for index in (17, 903, 1500, 2141)]
+    # The guides use no TLS, and audit only the first week.
     run("venv/bin/exactring", "credentials", "--output", "credentials")
-    run(
-        "venv/bin/exactring",
-        "train",
-        job,
-        "--run-dir=run",
-        "--workers=2",
-        "--credentials=credentials",
-    )
-    run("venv/bin/exactring", "export", "run", "--output", "bundle")
-    run("venv/bin/exactring", "verify", "bundle", "--expect", expected_hash)
-    run("venv/bin/exactring", "rebuild", "bundle", loans, "--output", "rebuilt.dataset")
-    run("venv/bin/exactring", "predict", "bundle", loans, "--output", "scores.parquet")
-    run("venv/bin/exactring", "report", "bundle", "--output", "report.html")
+    options = "--run-dir=replay", "--workers=2", "--credentials=credentials"
+    run("venv/bin/exactring", "replay", lender / "week-2.bundle", *options)
+    for directory in (auditor, tmp_path):
+        result = json.loads((directory / "replay/replay-result.json").read_text())
+        assert result["verdict"] == "complete"
