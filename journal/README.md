@@ -122,6 +122,8 @@ The [manual](../README.md#manual) describes the present. [`bugs/`](bugs/) has th
 - [bit-flip-campaign](bit-flip-campaign.md): Bit flips with default options, and in the coordinator.
 - [design-review](design-review.md): A search for duplicated logic.
 - [library-review](library-review.md): The code against its libraries' documentation, and fuzzing.
+- [frozen-reader-comparison](frozen-reader-comparison.md): The frozen readers against the released programs, on random input.
+- [shared-scripts](shared-scripts.md): Reproduction scripts whose set-up no longer fits, and the tests that replace them.
 - [changed-tests-review](changed-tests-review.md): Independent verdicts on replaced tests.
 - [promise-conflicts](promise-conflicts.md): Apparent conflicts between the promises and the manual.
 - [conflicting-statements](conflicting-statements.md): Verdicts on eight conflicts between promises.
