@@ -50,8 +50,9 @@ def expand_runs(record: CommitRecord, published: CommitRecord | None) -> list[Re
 
 
 def list_unmoved_voters(runs: Iterable[RetainedRun]) -> set[str]:
-    """Return the disk ids of the voters of the runs that are neither adopted nor exported."""
-    return {member.disk_id for run in runs if run.needs_voters for member in run.members}
+    """Return the disk ids of the voters of the unexported runs whose adoption is incomplete."""
+    memberships = (m for run in runs if run.needs_voters for m in (run.members, *run.predecessors))
+    return {member.disk_id for members in memberships for member in members}
 
 
 def merge_runs(

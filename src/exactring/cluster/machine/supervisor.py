@@ -88,7 +88,8 @@ class Supervisor:
             case events.StartProcess(process, int(exit_code)):
                 self._group.schedule_restart(self._get_child(process), exit_code)
             case events.KillProcess(process):
-                if not self._group.kill_child(self._get_child(process)):
+                exited = [e.process for e in self._events if isinstance(e, events.ProcessExited)]
+                if not (self._group.kill_child(self._get_child(process)) or process in exited):
                     self._events.append(events.ProcessExited(process, -signal.SIGKILL))
             case events.AnnounceLeave():
                 self._channel.announce_leave()

@@ -167,7 +167,9 @@ class Handover:
                     self._finish_handover(list(filter(self._may_release, self._leaves)))
                 return
         is_blocked = publisher is None or publisher.latest is None or publisher.missing_machines
-        has_votes = publisher.latest if publisher else self._state.discovery.newest
+        discovery = self._state.discovery
+        has_votes = bool(publisher.latest if publisher else discovery.newest)
+        has_votes |= any(discovery.catalog.has_unmoved_vote(m.id) for m in self._leaves)
         has_members = any(_is_member(machine, generation) for machine in self._leaves)
         is_confirmed = all(leave.confirmed_number >= 0 for leave in self._leaves.values())
         # The members of a new run's first generation hand over once its first save is published.

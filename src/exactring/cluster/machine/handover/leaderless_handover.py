@@ -1,5 +1,6 @@
 """The handover to the stored peers, while no leader directs one. It moves data, but no vote."""
 
+import itertools
 import signal
 import threading
 from contextlib import suppress
@@ -14,8 +15,9 @@ from exactring.cluster.machine.supervisor_link import SupervisorLink
 from exactring.cluster.network.credentials import load_tls_contexts
 from exactring.cluster.settings import WorkerSettings
 from exactring.storage.directories.history import HistoryStore
+from exactring.storage.directories.machine_record import read_machine_record
 from exactring.storage.directories.run_switch import is_switch_requested
-from exactring.storage.directories.stored_runs import describe_runs, is_run_exported
+from exactring.storage.directories.stored_runs import add_votes
 from exactring.storage.retained_runs import list_unmoved_voters
 
 
@@ -33,23 +35,20 @@ def run_leaderless_handover(settings: WorkerSettings, supervisor: SupervisorLink
 
 
 def has_vote(directory: Path) -> bool:
-    """Return whether a stored record names this disk as a voter; True if that is unknown.
+    """Return whether this disk votes in the current or an unexported run; True if that is unknown.
 
-    The current run's record supersedes those of the inactive runs, whose voters it lists.
+    The newest entry of a run may be in the record of any other run, also of a deleted one.
     """
     with suppress(OSError):
-        for path in map_run_directories(directory):
-            store = HistoryStore(path)
-            records = list(
-                filter(None, (store.read_stored_record(), store.read_published_record()))
-            )
-            disk_id = store.read_disk_id()
-            is_voter = any(m.disk_id == disk_id for record in records for m in record.members)
-            if records and path == directory:
-                disk_ids = disk_id, *describe_runs(directory).votes.disk_ids
-                unmoved = list_unmoved_voters(records[0].retained_runs)
-                return is_voter or not unmoved.isdisjoint(disk_ids)
-            if is_voter and not is_run_exported(path):
-                return True
-        return is_switch_requested(directory)  # its records may be between two directories
+        votes, paths = read_machine_record(directory).votes, map_run_directories(directory)
+        for path in paths:
+            votes = add_votes(votes, path)
+        voter_disk_ids = list_unmoved_voters(votes.runs)
+        if directory in paths:
+            store = HistoryStore(directory)
+            for record in filter(None, (store.read_stored_record(), store.read_published_record())):
+                voters = itertools.chain(record.members, *record.zone_members)
+                voter_disk_ids.update(voter.disk_id for voter in voters)
+        # During a switch, a run's records may be between two directories.
+        return is_switch_requested(directory) or not voter_disk_ids.isdisjoint(votes.disk_ids)
     return True
