@@ -25,8 +25,8 @@ get_status_field() {
 }
 
 stop_processes() {
-  # The coordinator goes first: on SIGTERM it saves, which needs the workers. They then wait for
-  # no replacements, and exit with code 6, because their directories are still needed.
+  # The coordinator goes first: on SIGTERM it saves, which needs the workers. srun answers
+  # SIGTERM by killing them, so they hand nothing over, and their directories are still needed.
   for pid in "$coordinator_pid" "$workers_pid"; do
     kill "$pid" 2> /dev/null || continue
     wait "$pid" || true

@@ -266,3 +266,18 @@ An independent review of the diff from d4ffc713. The tests that the table omits 
 | `test_undecided_categories.py` | **New refusals**: `2.000` for a known `2`, in a file with semicolons, tabs or bars that shows no mark. The cell has two readings, as a number there has |
 | `test_week_without_a_weekday_is_its_first_day` | A **new refusal**: `2021-01` in an exclusion needs a week format of its own column |
 | `test_scoring_training_files.py`, the expected failure for a released bundle | Rightly pinned to the released formats; its twin covers the current ones |
+
+## Exit codes after SIGTERM, since d4ffc713
+
+The independent test of a machine's lifecycle read the changes of that design to the tests, and the deleted tests of the shutdown's detection.
+
+| Test | Verdict |
+|---|---|
+| Each shutdown that expected 0 or 5 | As strict or stricter: exactly 6, with the same audits of copies, backups and exports. Some also have a new or tighter time limit |
+| Handovers without a leader, which now expect 6 | **Weaker** together: no real machine with data exited with 0 without a leader any more. **Restored** with a non-voter, in `test_machines_that_leave_before_the_first_peer_list_…` |
+| `test_copies_of_later_saves_…` | **Weaker**: it no longer showed that a single receiver gets copies. **Restored** as `test_single_receiver_…` |
+| Three remaining machines instead of two, or 6 with two | As strict about the data. The promise is **weaker**: an idle job cannot shrink to two machines with exit code 0, as the manual says |
+| `test_crashed_peers_that_a_short_term_omits_are_awaited`, deleted | **Weaker** in liveness, and accepted: after the coordinator's clean exit, the machine keeps its disk with 6 |
+| `test_worker_that_starts_after_the_end_…` and the signal during the interpreter's start, two former expected failures | **Weaker** than their unmet expectations, and accepted as limits. Both assert the exact outcome |
+| The other deleted tests | They tested the inference of a shutdown or the second vote protocol, or have a successor |
+| The mock of `srun`, unchanged | It forwarded SIGTERM, but Slurm's source sends SIGKILL. The mock and the manual are corrected |

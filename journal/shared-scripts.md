@@ -6,3 +6,4 @@
 | `lifecycle/preprocessing_ignores_checksums` | The lineage has no digests of `prepare`. With an altered `table_hash`, it passes | `test_preprocessing_refuses_an_incomplete_or_altered_bundle`, `test_lost_or_altered_table_is_refused` |
 | `commit/refused_edit_blocks_next_job` | It waits for `history.done`, which the machine record replaced. With a fixed wait, it passes | `test_refused_edit_leaves_a_stopped_run_ended` |
 | `inputs/fuzz_prepare` | It passes `--workers` in addition to that of its harness, and a repeated option is now refused. With one `--workers`, seed 0 passes | `test_task_graph.py`, `test_one_cell_anywhere_decides_for_all_files_and_splits` |
+| `faults/late_worker_never_exits` | It allows 60 s. The [deadline](machine-lifecycle.md#limits) is 15 minutes, because the same history precedes a coordinator's restart | `test_worker_that_starts_after_the_end_exits_at_its_deadline`, with a shortened deadline. It requires exit code 1, not 0 |

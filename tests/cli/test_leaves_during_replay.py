@@ -80,6 +80,9 @@ def test_machines_that_leave_before_the_first_peer_list_hand_over_to_new_ones(tm
             cluster.remove_machines("ab", exit_code=6)
             for name in "cd":
                 assert list((tmp_path / name).glob("**/step-000000025/*.chunks"))
+            cluster.machines["e"] = start_machine(stack, cluster.url, tmp_path / "e")
+            wait_until(lambda: "e" in {p.machine.name for p in read_peers(tmp_path / "c").machines})
+            cluster.remove_machines("c", exit_code=0)  # it has data, but no vote
 
 
 def test_peer_lists_wait_for_all_reports_and_name_silent_machines_but_no_leavers():

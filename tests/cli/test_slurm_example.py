@@ -25,7 +25,7 @@ SCRIPT = Path(__file__).parents[2] / "examples" / "train.sbatch"
 TWO_TASKS = """
 while [[ $1 == --* ]]; do shift; done
 for index in 0 1; do SLURM_PROCID=$index "$@" & done
-trap 'kill $(jobs -p); wait' TERM
+trap 'kill -KILL $(jobs -p); wait' TERM
 wait
 """
 

@@ -96,6 +96,14 @@ def test_copies_of_later_saves_do_not_extend_the_timeout(create_directories):
         assert len(reports) == 2 and CopiesAdvanced(2) in reports
 
 
+def test_single_receiver_gets_copies_without_extending_the_timeout(create_directories):
+    (leaver, other), reports = create_directories([None] * 2), []
+    leaver.write_chunk(1, 0)
+    sender = CopySender(leaver.path, None, SimpleNamespace(send_report=reports.append))
+    assert not sender.confirm_copies([other.peer], TIMEOUT_S).is_complete
+    assert other.has_chunk(1, 0) and reports == []
+
+
 def test_ledger_goes_to_two_zones(create_directories):
     leaver, *others = create_directories("baab")
     for directory in (leaver, *others[:2]):

@@ -89,7 +89,7 @@ class Reported(_Value, frozen=True):
 
 
 class ProcessExited(_Value, frozen=True):
-    """It follows all reports of the process, and also answers KillProcess."""
+    """It follows all reports of the process, once, and also answers KillProcess."""
 
     process: ProcessId
     exit_code: int
