@@ -281,3 +281,16 @@ The independent test of a machine's lifecycle read the changes of that design to
 | `test_worker_that_starts_after_the_end_…` and the signal during the interpreter's start, two former expected failures | **Weaker** than their unmet expectations, and accepted as limits. Both assert the exact outcome |
 | The other deleted tests | They tested the inference of a shutdown or the second vote protocol, or have a successor |
 | The mock of `srun`, unchanged | It forwarded SIGTERM, but Slurm's source sends SIGKILL. The mock and the manual are corrected |
+
+## The machine record and the cluster record
+
+The independent test of the cluster record, which wrote neither, compared the removed tests and assertions of those changes with their successors.
+
+| Change | Verdict |
+|---|---|
+| Crashes during a switch; a damaged list of deletions; the tombstones in `test_next_job.py` and `test_deleted_runs.py` | Stricter |
+| The xfail for a spare save with room for two more saves was deleted | **Not fixed**: it became a [documented limit](spare-save-headroom.md#the-limit), which the status reports. Its successor has room for 2.99. |
+| `test_disks_without_room_for_three_saves_…` was loosened twice, to room for 2.99 and 25% of exposed saves | **Weaker. Restored** to 10% on 4 and 7 machines, which measure 3 of 89 and 4 of 75. Twenty machines measure 8 of 44, and keep 25%. The larger room is needed: with 2.9, seven machines have no spare save, and with 2.6 none of the three clusters has. The manual's 4.6 saves are corrected. |
+| `test_reads_during_a_shutdown_…`; exit code 6 in `test_machine_that_switches_after_sigterm_…` | As strict: exact expectations of documented changes |
+| `test_copy_of_a_received_vote_counts_as_restored`, deleted with the second vote protocol | **Weaker**: it had no successor, and an adoption [ignored that marker](bugs/new-adoption-trusts-another-run.md). **Restored** in `test_run_adoption.py`. |
+| The other tests of vote transfers | Their code is deleted. The model of two runs that replaces them has no `retire`, zones or disk faults. |

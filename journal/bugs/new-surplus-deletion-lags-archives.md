@@ -34,3 +34,6 @@ Six real machines ran with `--archive-interval 2`. At step 1,000 of 1,400, each 
 
 Ten more runs, six of new code and four of d4ffc713, reached the script's own timeout without a result, and were not diagnosed.
 So a gain is not established, and disks still run full for a moment. One known cause remains: a non-voter reports its free space only every 12T, so the leader learns late that something else has taken it.
+
+The independent test of the cluster record looked for a lasting pause, and found none. Its six machines had disks of about 170 MiB, shrunk at step 640 of 900 to 3% and to 0.3% of free space.
+The two jobs finished within 40 s, one with a quarantined machine. That does not explain the ten timeouts, whose script it did not have.

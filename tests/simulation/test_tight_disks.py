@@ -140,14 +140,18 @@ def test_disks_with_room_for_one_spare_save_replace_it(machine_count):
     assert sum(age_s > MAX_EXPOSURE_S for age_s in ages_s) < 0.1 * len(ages_s)
 
 
-@pytest.mark.parametrize(("machine_count", "replicas"), [(4, 3), (7, 2), (20, 3)])
+@pytest.mark.parametrize(
+    ("machine_count", "replicas", "max_exposed_share"), [(4, 3, 0.1), (7, 2, 0.1), (20, 3, 0.25)]
+)
 @pytest.mark.usefixtures("many_chunks")
-def test_disks_without_room_for_three_saves_have_a_spare_save(machine_count, replicas):
+def test_disks_without_room_for_three_saves_have_a_spare_save(
+    machine_count, replicas, max_exposed_share
+):
     world = create_world(machine_count, 600, archive_interval=600, replicas=replicas)
     DiskCapacity(world, 2.99)
     ages_s = measure_exposures_s(world, 200, 450)
     # Without a spare save, every age exceeds it. Each replacement has a gap until its copies exist.
-    assert statistics.quantiles(ages_s)[2] <= MAX_EXPOSURE_S
+    assert sum(age_s > MAX_EXPOSURE_S for age_s in ages_s) < max_exposed_share * len(ages_s)
     assert get_status(world).reason is None
 
 
