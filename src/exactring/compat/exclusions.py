@@ -4,14 +4,16 @@ from collections.abc import Sequence
 from pathlib import Path
 
 import numpy as np
+import pyarrow as pa
 from msgspec import UNSET
 from msgspec.structs import replace
 
+from exactring.compat.readers.exclusions.key_columns import iterate_key_lines
 from exactring.compat.readers.exclusions.local_days import DAY_READING, TIME_READING
 from exactring.compat.readers.exclusions.range_variants import build_range_variant_matchers
 from exactring.compat.readers.fitting.reuse import StoredFeatures
 from exactring.datasets.bundle_files import is_bundle
-from exactring.datasets.manifest import Manifest, ValueRules, read_manifest
+from exactring.datasets.manifest import Manifest, ValueRules, get_keys_name, read_manifest
 from exactring.datasets.package import read_dataset_package
 from exactring.datasets.stored_exclusions import (
     StoredExclusion,
@@ -20,11 +22,14 @@ from exactring.datasets.stored_exclusions import (
     read_dataset_exclusions,
     subtract_items,
 )
-from exactring.datasets.stored_keys import StoredKeyColumn
+from exactring.datasets.stored_keys import KeyProfile, StoredKeyColumn
 from exactring.datasets.stored_notation import StoredNotation
+from exactring.engines.engine import LocalEngine
 from exactring.errors import InputError
 from exactring.ingest.encode.encoder import get_reading_rules
 from exactring.ingest.keys.added_tables import resolve_added_columns
+from exactring.ingest.keys.canonical import parse_key_lines
+from exactring.ingest.keys.changes import extend_profile
 from exactring.ingest.keys.digest_tables import (
     VALUE_BITS,
     Rows,
@@ -36,9 +41,12 @@ from exactring.ingest.keys.digest_tables import (
     split_blocks,
     write_table,
 )
+from exactring.ingest.keys.evidence import ColumnEvidence, merge_columns
 from exactring.ingest.keys.forms import ValueReading
 from exactring.ingest.keys.lifting import collect_rows
+from exactring.ingest.keys.matching import ColumnPlan
 from exactring.ingest.keys.plan import CarriedExclusions
+from exactring.ingest.keys.profiling import profile_keys
 from exactring.ingest.keys.ranges import get_range_kind, list_order_marks, read_range
 from exactring.ingest.options import PrepareOptions
 from exactring.ingest.values.notation import FixedNotation
@@ -66,6 +74,7 @@ def read_carried_exclusions(options: PrepareOptions, work_directory: Path) -> Ca
         _convert_column(name, stored.items, manifest, features.notation, work_directory)
         for name in sorted(stored.list_columns())
     )
+    columns = tuple(_add_profile(item, directory, manifest) for item in columns)
     kept = (item for item in stored.items if item.kind in ("range", "missing", "distinct"))
     texts = [replace(item, kind="distinct") for item in stored.items if item.kind == "text"]
     items = tuple(map(_convert_range, subtract_items(kept, texts)))
@@ -177,4 +186,33 @@ def _convert_column(
         type="day" if has_days else None,
         table_hash=write_table(directory, [rows]),
         is_converted=len(texts) > 0 or has_key_range,
+        date_order=notation.date_orders.get(name) if kind == "text" and len(texts) > 0 else None,
     )
+
+
+def _add_profile(column: StoredKeyColumn, directory: Path, manifest: Manifest) -> StoredKeyColumn:
+    """A dataset's key file shows what its keys were like. A bundle has none."""
+    names = [item.name for item in manifest.key_columns]
+    if not column.is_converted or column.kind == "date" or column.name not in names:
+        return column
+    if not (directory / get_keys_name(index := names.index(column.name))).exists():
+        return column
+    total, blocks = ColumnEvidence(), iterate_key_lines(directory, manifest, index)
+    with LocalEngine() as engine:
+        for evidence in engine.map_tasks(_profile_lines, ((lines,) for lines in blocks)):
+            if evidence is None:
+                return column
+            total = merge_columns([total, evidence])
+    if not total.counts.get("present"):
+        return column
+    return replace(column, profile=extend_profile(KeyProfile(), total, True))
+
+
+def _profile_lines(lines: pa.Array) -> ColumnEvidence | None:
+    """Return None for dates: a key file has them in ISO form, but an exclusion as written."""
+    keys = parse_key_lines(lines, has_dates=False)
+    if keys.times.null_count < len(keys.times):
+        return None
+    row_counts = np.bincount(keys.codes, minlength=len(keys.keys)) * keys.is_present
+    column = ColumnPlan(stored=StoredKeyColumn(name=""), kind="text")
+    return profile_keys(column, keys, row_counts, None)

@@ -13,14 +13,16 @@ ROW_BYTES = 16  # of a row of a digest table, and of an entry of a sample
 
 
 class KeyShape(Spec, frozen=True, order=True, array_like=True):
-    """pattern has A for each run of letters and 9 for each run of digits. It is "*" for many runs.
+    """pattern has A for each run of letters and 9 for each run of digits; for many runs, 99 or AA.
 
-    size counts the digits, or the bytes if pattern has no 9.
+    size counts the digits, or the bytes if pattern has no 9. In a text shape, pattern is the first
+    punctuation mark, like @, or else A, and size counts the bytes. Both ignore separators.
     """
 
     pattern: str
     size: Index
-    max_leading_digits: Index  # the largest first two digits
+    min_leading_digits: Index  # the smallest first two digits
+    max_leading_digits: Index
     max_row_count: Index  # of one input
 
 
@@ -28,7 +30,8 @@ class KeyProfile(Spec, frozen=True, kw_only=True):
     """The included keys of all weeks so far."""
 
     shapes: tuple[KeyShape, ...] = ()
-    affixes: tuple[Index, ...] = ()  # of keys without their digits: 256 * hash + length
+    text_shapes: tuple[KeyShape, ...] = ()
+    affixes: tuple[Index, ...] = ()  # the hashes of keys without their digits
     sample: bytes = b""
     current_sample: bytes = b""  # of the keys since the last input that repeated most of them
     max_row_count: Index = 0  # of one input
@@ -48,6 +51,7 @@ class StoredKeyColumn(Spec, frozen=True, kw_only=True, omit_defaults=True):
     has_offsets: bool = False  # whether a key's day is another one in UTC than in its time zone
     table_hash: Annotated[str, msgspec.Meta(pattern=r"\A[0-9a-f]{64}\Z")] | None = None
     is_converted: bool = False  # from format 3 or lower, so its table also has unfolded keys
+    date_order: str | None = None  # of the dates that such a table has as they were written
     value_sample: bytes = b""  # of the excluded values
     selected_counts: dict[str, Index] = {}  # noqa: RUF012 - the most records, by exclusion
     profile: KeyProfile | None = None

@@ -1,6 +1,7 @@
 """Changed keys are refused, and ordinary weeks need no option."""
 
 import hashlib
+import itertools
 import json
 import zlib
 
@@ -159,14 +160,17 @@ def test_converted_exclusion_is_accounted_for_or_refused(preparer, reader_versio
     padded = [[f"{key:06}" for key in KEYS]]
     prepare_week(preparer, padded, "004107", dialect=Dialect(reader_version=reader_version))
     parent, changed = preparer.output, list(map(CHANGES["hash"], KEYS))
-    for files in [changed], [KEYS, changed], [KEYS[8:]]:
+    bundle = write_bundle_preprocessing(parent)
+    for files, path in itertools.product(([changed], [KEYS, changed]), (parent, bundle)):
         with pytest.raises(InputError, match=REFUSAL):
-            prepare_week(preparer, files)
+            prepare_week(preparer, files, preprocessing=path)
+    with pytest.raises(InputError, match=REFUSAL):
+        prepare_week(preparer, [KEYS[8:]], preprocessing=bundle)
     for options, expected in ({}, None), ({"preprocessing": None}, "id"):
         assert prepare_week(preparer, [KEYS], **options) == [7] * (not expected)
         pairs = [(read_dataset_exclusions(path), path) for path in (parent, preparer.output)]
         assert find_dropped_column(*pairs[0], *pairs[1]) == expected
-    prepare_week(preparer, [KEYS[8:]], preprocessing=parent, allow_unmatched=["id"])
+    prepare_week(preparer, [KEYS[8:]], preprocessing=bundle, allow_unmatched=["id"])
     assert prepare_week(preparer, [KEYS[9:]]) == []
 
 

@@ -60,6 +60,7 @@ class Account(NamedTuple):
     exclusions: StoredExclusions  # without the hashes of the digest tables
     # The columns of a full snapshot in which a new exclusion selects nothing.
     deleted_names: tuple[str, ...]
+    date_names: tuple[str, ...]  # the same in any input, for the columns that have non-ISO dates
     missed_digests: dict[str, Rows]  # of GivenExclusions.digest_spellings, by column
     erased_key_counts: dict[str, int]  # by categorical column, because of deleted_names
     warn: Callable[[str], None]
@@ -105,6 +106,7 @@ def account_exclusions(
             for x in accounts
             if is_snapshot and x.has_new_misses and x.is_snapshot is not False
         ),
+        tuple(item.column.name for item in accounts if item.has_new_misses and item.has_dates),
         {item.column.name: item.missed_digests for item in accounts},
         {},
         warn,
@@ -152,6 +154,7 @@ class _ColumnAccount:
         self._files, self._warn = list(map(merge_columns, parts)), warn
         self._total = merge_columns(self._files)
         self._is_allowed = column.name in map(normalize_name, options.allow_unmatched)
+        self.has_dates = bool(self._total.counts.get("date"))
         self.is_snapshot: bool | None = None  # None without a sample of earlier keys
         self.has_new_misses, self.missed_digests = False, NO_ROWS
 
@@ -183,6 +186,7 @@ class _ColumnAccount:
         column, total, stored = self.column, self._total, self.column.stored
         if stored.type is None and self._infer_type() == "day":
             self._refuse_offsets()
+        self._refuse_other_date_order()
         if self._summary.is_widened:
             self._warn(f"column {column.name!r} had only integers as keys, and now has text")
         has_carried = bool(column.carried or column.carried_ranges)
@@ -195,10 +199,8 @@ class _ColumnAccount:
         change = comparison.find_inexact_keys(column.name in self._plan.feature_kinds)
         if has_carried or (has_new_misses and stored.profile):
             change = change or comparison.find_change()
-        if has_losses and stored.is_converted and not stored.profile:
-            examples = [item.example for item in total.shapes.values()]
-            description = "that lack an excluded one, whose dataset stored no sample of its keys"
-            change = change or Change(description, examples, may_be_new_series=True)
+        if stored.is_converted and not stored.value_sample:
+            change = change or self._check_converted_keys(comparison, has_losses)
         if change:
             self._report_change(change)
         elif has_carried and stored.profile and column.kind != "date":
@@ -226,6 +228,22 @@ class _ColumnAccount:
             profile=new_profile,
         )
 
+    def _check_converted_keys(self, comparison: KeyComparison, has_losses: bool) -> Change | None:
+        """Without a sample of the excluded keys, any key of a new form may be one of them."""
+        total, has_new_forms = self._total, comparison.has_new_forms()
+        if self.column.stored.profile:
+            is_doubtful = has_new_forms and (has_losses or bool(total.renamed_indices))
+        else:
+            has_most_values = 2 * self._count_matched_values() >= self._summary.carried_value_count
+            is_proved = bool(total.carried_rows) and has_most_values and comparison.has_one_form()
+            is_doubtful = has_losses and (has_new_forms or self.has_dates or not is_proved)
+        if not is_doubtful:
+            return None
+        examples = [item.example for item in total.shapes.values()]
+        description = "that cannot be compared with the excluded ones of an earlier release"
+        is_learned = not self.column.stored.profile or comparison.has_earlier_keys(total)
+        return Change(description, examples, may_be_new_series=is_learned)
+
     def _infer_type(self) -> KeyType | None:
         column, counts = self.column, self._total.counts
         if not counts.get("present"):
@@ -245,17 +263,33 @@ class _ColumnAccount:
                         "has days, which have no time zone; write a day, like 2020-01-31"
                     )
 
+    def _refuse_other_date_order(self) -> None:
+        name, expected = self.column.name, self.column.stored.date_order
+        for index, source in enumerate(
+            self._plan.sources if expected and self.column.carried else ()
+        ):
+            order = self._plan.get_notation(index).find_date_order(name)
+            if order not in (None, expected):
+                raise InputError(
+                    f"{source.name}: column {name!r} has another order of day and month than the "
+                    "excluded dates that an earlier release stored as text. Pass "
+                    f"--lift-exclusion {name} with all its exclusions as ISO dates"
+                )
+
     def _has_losses(self) -> bool:
         """Return whether a carried exclusion selects fewer records than before, or a value none."""
-        column, table = self.column, self.column.carried.load_rows()
-        starts = self._total.list_rows("carried")
-        stops = find_rows(table, table[starts] + np.uint64(1))[0]  # values may share a form
+        column = self.column
         names = [*map(describe_range, column.carried_ranges), *[VALUES] * bool(column.carried)]
         counts = column.stored.selected_counts
-        return (stops - starts).sum() < self._summary.carried_value_count or any(
+        return self._count_matched_values() < self._summary.carried_value_count or any(
             self._total.selected_counts.get(name, 0) < max(counts.get(name, 0), 1)
             for name in (names if column.stored.profile or column.stored.is_converted else ())
         )
+
+    def _count_matched_values(self) -> int:
+        table, starts = self.column.carried.load_rows(), self._total.list_rows("carried")
+        stops = find_rows(table, table[starts] + np.uint64(1))[0]  # values may share a form
+        return int((stops - starts).sum())
 
     def _has_job_misses(self) -> bool:
         rows = self._summary.job_rows.load_rows()

@@ -1,18 +1,30 @@
 """Telling keys that have changed from records that are new or gone (journal/accounted-keys.md)."""
 
+import string
+from collections import Counter
 from collections.abc import Iterable, Sequence
 from typing import NamedTuple
 
+import numpy as np
+
 from exactring.datasets.stored_keys import ROW_BYTES, KeyProfile, KeyShape
+from exactring.ingest.keys.counters import CounterComparison, is_one_counter, summarize_shapes
 from exactring.ingest.keys.digest_tables import decode_rows, find_rows
-from exactring.ingest.keys.evidence import MAX_AFFIX_COUNT, ColumnEvidence, thin_affixes
+from exactring.ingest.keys.evidence import (
+    ColumnEvidence,
+    ContainingKey,
+    ShapeEvidence,
+    thin_affixes,
+)
 from exactring.ingest.keys.matching import VALUES, ColumnPlan
-from exactring.ingest.keys.profiling import list_known_entries
-from exactring.ingest.keys.shapes import OPAQUE_PATTERN, decode_shape, thin_sample
+from exactring.ingest.keys.profiling import has_few_affixes, list_known_entries
+from exactring.ingest.keys.shapes import OPAQUE_PATTERNS, SAMPLE_SIZE, decode_shape, thin_sample
 
 _MAX_REGULAR_PATTERN_COUNT = 3
 _MIN_IDENTIFIER_COUNT = 20  # fewer distinct keys may be categories, among which a new one is usual
 _MAX_CHANCE_SHARE = 0.1  # of a file's rows that have a new shape, where shapes vary
+_MAX_STRAY_SHARE = 0.01  # the same, where they do not
+_MIN_SIGNIFICANT_COUNT = 5  # of keys
 _MAX_SNAPSHOT_LOSS = 0.1  # the share of the earlier keys that a full snapshot may lack
 _MAX_CHANCE = 0.002  # that all keys of a file are round
 
@@ -26,16 +38,11 @@ class Change(NamedTuple):
 
 def extend_profile(profile: KeyProfile, total: ColumnEvidence, is_snapshot: bool) -> KeyProfile:
     """is_snapshot says that the input of total repeats most of the current keys of profile."""
-    shapes = {(item.pattern, item.size): item for item in profile.shapes}
-    for code, item in total.shapes.items():
-        shape = decode_shape(code)
-        earlier = shapes.get(shape, KeyShape(*shape, 0, 0))
-        digits = max(earlier.max_leading_digits, *item.leading_digits)
-        shapes[shape] = KeyShape(*shape, digits, max(earlier.max_row_count, item.row_count))
     samples = profile.sample, b"" if is_snapshot else profile.current_sample
     sample, current = (thin_sample(decode_rows(x + total.sample)).tobytes() for x in samples)
     return KeyProfile(
-        shapes=tuple(sorted(shapes.values())),
+        shapes=_extend_shapes(profile.shapes, total.shapes),
+        text_shapes=_extend_shapes(profile.text_shapes, total.text_shapes),
         affixes=thin_affixes(profile.affixes + total.affixes),
         sample=sample,
         current_sample=current,
@@ -60,24 +67,26 @@ class KeyComparison:
     ) -> None:
         self._column, self._profile, self._files, self._total = column, profile, files, total
         self._is_unaccounted = is_unaccounted
-        self._sizes: dict[str, dict[int, int]] = {}  # the largest leading digits, by shape
-        for item in profile.shapes:
-            self._sizes.setdefault(item.pattern, {})[item.size] = item.max_leading_digits
+        self._patterns = {item.pattern for item in profile.shapes}
+        self._counters = {
+            pattern: CounterComparison(pattern, profile.shapes, total.shapes)
+            for pattern in self._patterns
+            if "9" in pattern
+        }
         excluded = self._find_entries(column.stored.value_sample + column.given_sample)
         self._earlier = self._find_entries(profile.sample + column.stored.value_sample)
-        current = self._find_entries(profile.current_sample) - excluded
+        self._current = current = self._find_entries(profile.current_sample) - excluded
         self._lost = current - total.found_indices
         self.lost_share = len(self._lost) / len(current) if current else 1.0
-        self._has_identifiers = len(profile.sample) >= _MIN_IDENTIFIER_COUNT * ROW_BYTES
+        self._key_count = key_count = len(profile.sample) // ROW_BYTES
+        self._has_identifiers = key_count >= min(
+            _MIN_IDENTIFIER_COUNT, max(_MIN_SIGNIFICANT_COUNT, profile.max_row_count / 3)
+        )
         numbers = decode_rows(profile.sample)[:, 0]
         # If so, as with A7 beside B7, equal digits do not make two keys alike.
         self._has_shared_numbers = 4 * (numbers[1:] == numbers[:-1]).sum() > len(numbers)
-        self._is_regular = (
-            column.kind != "date"
-            and len(profile.affixes) <= MAX_AFFIX_COUNT
-            and len(self._sizes) <= _MAX_REGULAR_PATTERN_COUNT
-            and any("9" in pattern for pattern in self._sizes)
-        )
+        # If so, the keys are numbers with affixes. Otherwise their text shapes are compared.
+        self._is_regular = _has_regular_patterns(profile)
 
     def has_earlier_keys(self, evidence: ColumnEvidence) -> bool:
         return bool(evidence.found_indices & self._earlier or evidence.carried_rows)
@@ -97,10 +106,30 @@ class KeyComparison:
     def has_new_shapes(self) -> bool:
         return bool(self._list_new_shapes(self._total))
 
+    def has_new_forms(self) -> bool:
+        """Like has_new_shapes, but a new series or a new block of numbers counts too."""
+        has_new_affix = not {*self._total.affixes} <= {*self._profile.affixes}
+        return (
+            self.has_new_shapes()
+            or (has_new_affix and has_few_affixes(self._profile))
+            or (self._is_regular and any(x.has_new_block() for x in self._counters.values()))
+        )
+
+    def has_one_form(self) -> bool:
+        """Return whether the profile's keys are all alike, so that none or all have changed."""
+        profile = self._profile
+        if profile.round_share > 0.1 + 2 * max(self._key_count, 1) ** -0.5:
+            return False
+        if not has_few_affixes(profile):
+            return len(profile.text_shapes) == 1
+        return len(profile.affixes) == len(self._patterns) == 1 and (
+            len(profile.text_shapes) == 1 or is_one_counter(profile.shapes)
+        )
+
     def find_change(self) -> Change | None:
         if keys := self._total.examples.get("returned"):
             return Change("that are other spellings of excluded ones", keys)
-        if self._column.kind == "number" and any("." in pattern for pattern in self._sizes):
+        if self._column.kind == "number" and any("." in pattern for pattern in self._patterns):
             return None  # amounts have no shape, and their canonical form is exact
         return (
             self._find_contained_value()
@@ -130,36 +159,39 @@ class KeyComparison:
                 return Change(description, item.examples["inexact"], index)
         return None
 
-    def _has_fewer_records(self) -> bool:
-        counts = self._total.selected_counts, self._column.stored.selected_counts
-        return counts[0].get(VALUES, 0) < counts[1].get(VALUES, 0)
+    def _has_fewer_records(self, evidence: ColumnEvidence) -> bool:
+        """Return whether the values select fewer records, and under half their share of a file."""
+        expected = self._column.stored.selected_counts.get(VALUES, 0)
+        share = evidence.selected_counts.get(VALUES, 0) / _count_rows(evidence.shapes)
+        has_fewer = self._total.selected_counts.get(VALUES, 0) < expected
+        return has_fewer and 2 * share * self._profile.max_row_count < expected
 
     def _find_entries(self, sample: bytes) -> frozenset[int]:
         indices, is_found = find_rows(list_known_entries(self._column), decode_rows(sample))
         return frozenset(indices[is_found].tolist())
 
     def _find_contained_value(self) -> Change | None:
-        """B7 is another key than an excluded A7 that is still there. LN7 may be an excluded 7."""
         for index, evidence in enumerate(self._files):
-            affix_count, keys = len({*evidence.affixes, *self._profile.affixes}), []
-            has_new_affix = affix_count > min(len(self._profile.affixes), MAX_AFFIX_COUNT)
-            lengths = [{x % 256 for x in item.affixes} for item in (evidence, self._profile)]
-            has_new_length = self._is_regular and not lengths[0] <= lengths[1]
-            for entry_index, shape, key in evidence.containing_keys:
-                pattern, size = decode_shape(shape)
-                if pattern not in self._sizes or has_new_length:
-                    is_changed = True
-                elif size > max(self._sizes[pattern]):
-                    is_changed = not self._continues_counter(pattern)
-                elif has_new_affix:
-                    is_changed = entry_index not in self._total.found_indices
-                    is_changed &= not self._has_shared_numbers
-                else:
-                    is_changed = not self._fills_size(pattern)
-                keys += [key] * is_changed
-            if keys:
+            if keys := [item.key for item in evidence.containing_keys if self._is_changed(item)]:
                 return Change("that contain an excluded key", keys, index)
         return None
+
+    def _is_changed(self, item: ContainingKey) -> bool:
+        """LN7 may be an excluded 7. B7 is no A7 if B is a smaller series, and A is still there."""
+        pattern, size = decode_shape(item.shape)
+        if (counter := self._counters.get(pattern)) is None:
+            return True
+        if not item.has_new_affix:
+            if not self._has_identifiers and item.entry_index in self._total.found_indices:
+                return False  # a new term of 120 months, beside the excluded 12
+            is_longer = size > counter.max_size
+            return not (counter.continues_upward() if is_longer else counter.fills_max_size())
+        renamed = self._total.renamed_indices & self._current or {item.entry_index}
+        is_replaced = 2 * len(renamed - self._total.found_indices) > len(renamed)
+        if self._has_shared_numbers:
+            return item.has_whole_value or not renamed <= self._total.found_indices
+        is_copied = 2 * len(renamed) > len(self._current)
+        return item.has_whole_value or is_replaced or is_copied or not item.is_consecutive
 
     def _find_respelled_sample(self) -> Change | None:
         resembled = () if self._has_shared_numbers else self._lost & self._total.resembled_indices
@@ -176,7 +208,7 @@ class KeyComparison:
         share = self._profile.round_share
         excess = self._total.counts.get("round", 0) - share * self._total.counts.get("present", 0)
         for index, item in enumerate(self._files):
-            chance = max(share, 0.1) ** (len(item.sample) // ROW_BYTES)
+            chance = max(share, 0.1) ** len(np.unique(decode_rows(item.sample)[:, 0]))
             is_round = _compute_round_share(item) == 1 and chance < _MAX_CHANCE
             if is_round and 2 * excess > (1 - share) * item.counts["present"]:
                 return Change(
@@ -184,11 +216,7 @@ class KeyComparison:
                 )
         key_count = min(len(self._profile.current_sample), len(self._total.sample)) // ROW_BYTES
         margin = 2 * max(key_count, 1) ** -0.5  # at least four standard errors
-        if (
-            self._is_unaccounted
-            and self._lost
-            and _compute_round_share(self._total) > share + margin
-        ):
+        if _compute_round_share(self._total) > share + margin:
             return Change(
                 "that are round far more often than before", self._total.examples["round"]
             )
@@ -198,95 +226,140 @@ class KeyComparison:
         """Where sizes vary, truncated keys have a known shape, but far too many rows."""
         if not (self._has_identifiers and (self._column.carried or self._column.given)):
             return None
-        usual = max(self._profile.shapes, key=lambda item: item.max_row_count)
+        shapes = self._total.shapes if self._is_regular else self._total.text_shapes
+        usual = max(self._get_earlier_shapes(), key=lambda item: item.max_row_count)
         row_count = self._total.counts.get("present", 0)
         growth = max(1.0, row_count / max(1, self._profile.max_row_count))
         margin = _MIN_IDENTIFIER_COUNT + row_count * (0.05 if self._is_unaccounted else 0.1)
-        shapes = {decode_shape(code): item for code, item in self._total.shapes.items()}
-        for earlier in self._profile.shapes if self._column.kind != "date" else ():
-            item = shapes.get((earlier.pattern, earlier.size))
-            is_shorter = earlier.pattern == usual.pattern and earlier.size < usual.size
-            if item and is_shorter and item.row_count > 2 * growth * earlier.max_row_count + margin:
+        margin += row_count * 5 / self._key_count * (not self._is_regular)  # a sampling error
+        earlier = {
+            x.size: x.max_row_count
+            for x in self._get_earlier_shapes()
+            if x.pattern == usual.pattern
+        }
+        for code, item in shapes.items() if self._column.kind != "date" else ():
+            pattern, size = decode_shape(code)
+            is_shorter = pattern == usual.pattern and min(earlier) <= size < usual.size
+            if is_shorter and item.row_count > 2 * growth * earlier.get(size, 0) + margin:
                 return Change("that are short far more often than before", [item.example])
         return None
 
     def _list_shape_changes(self) -> Iterable[Change]:
-        row_count = sum(item.row_count for item in self._total.shapes.values())
-        min_size = min((min(x) for pattern, x in self._sizes.items() if "9" in pattern), default=0)
         for index, evidence in enumerate(self._files):
-            if not (shapes := self._list_new_shapes(evidence)):
-                continue
-            new_count = sum(evidence.shapes[shape].row_count for shape in shapes)
-            share = new_count / sum(item.row_count for item in evidence.shapes.values())
-            patterns, sizes = zip(*map(decode_shape, shapes), strict=True)
-            # _find_contained_value has compared the digits of these with the excluded keys.
-            are_compared = all("9" in x and x not in self._sizes for x in patterns)
-            are_compared &= 0 < min_size <= min(sizes)
-            is_unusual = share > _MAX_CHANCE_SHARE
-            if self._is_regular and self._has_identifiers:
-                is_unusual |= any(x and len(self._sizes.get(x, ())) < 2 for x in patterns)
-            if self._column.kind == "date":  # instants have become days
-                is_changed = share == 1 and not evidence.counts["time"]
-            elif self._is_regular and are_compared:
-                is_changed = self._is_unaccounted and 2 * self.lost_share > new_count / row_count
-            elif self._is_regular and self._has_identifiers:
-                is_foreign = OPAQUE_PATTERN in patterns or not self.has_earlier_keys(evidence)
-                is_changed = self._is_unaccounted or (is_foreign and share > _MAX_CHANCE_SHARE)
-            elif not (self._has_identifiers or self._is_regular) and self._has_fewer_records():
-                is_unusual = is_changed = True  # an excluded category may have been renamed
-            else:
-                is_changed = self.lost_share > 0 and (self._is_unaccounted or self._has_identifiers)
-                has_many_keys = len(evidence.sample) >= _MIN_IDENTIFIER_COUNT * ROW_BYTES
-                is_changed |= self._has_identifiers and has_many_keys and share > 0.5
-            if is_unusual and is_changed:
+            shapes = self._list_new_shapes(evidence)
+            series = {code: item for code, item in shapes.items() if self._is_series(code, item)}
+            others = {code: item for code, item in shapes.items() if code not in series}
+            if (others and self._are_changed(evidence, others)) or self._replaces_keys(series):
+                is_opaque = any(decode_shape(code)[0] in OPAQUE_PATTERNS for code in shapes)
                 yield Change(
                     "of a shape that no earlier dataset had",
-                    [evidence.shapes[shape].example for shape in shapes],
+                    [item.example for item in (others | series).values()],
                     index,
-                    OPAQUE_PATTERN not in patterns and self.has_earlier_keys(self._total),
+                    not is_opaque and self.has_earlier_keys(self._total),
                 )
 
-    def _list_new_shapes(self, evidence: ColumnEvidence) -> list[int]:
-        shapes = []
-        for shape in evidence.shapes:
-            pattern, size = decode_shape(shape)
-            sizes = self._sizes.get(pattern)
-            if sizes and size > max(sizes) and "9" in pattern:
-                first, last, _ = self._describe_longer_keys(pattern)
-                is_new = last > 2 * first and not self._continues_counter(pattern)
+    def _is_series(self, code: int, item: ShapeEvidence) -> bool:
+        """Return whether these keys are numbers with a new affix, which _is_changed has checked."""
+        pattern = decode_shape(code)[0]
+        return (
+            self._is_regular
+            and self._column.kind != "date"
+            and has_few_affixes(self._profile)
+            and not item.is_known
+            and pattern not in ("9", *OPAQUE_PATTERNS)
+            and (pattern.startswith("A9") or self._has_all_digits(item))
+        )
+
+    def _has_all_digits(self, item: ShapeEvidence) -> bool:
+        digit_count = sum(map(item.example.count, string.digits))  # with its padding
+        return digit_count >= min(counter.min_size for counter in self._counters.values())
+
+    def _replaces_keys(self, series: dict[int, ShapeEvidence]) -> bool:
+        """A series with fewer digits, like XX07, may also be a masked part of the earlier keys."""
+        if not (series and self._is_unaccounted):
+            return False
+        share = _count_rows(series) / _count_rows(self._total.shapes)
+        is_doubtful = share > 0.5 or not all(map(self._has_all_digits, series.values()))
+        return is_doubtful and 2 * self.lost_share > share
+
+    def _are_changed(self, evidence: ColumnEvidence, shapes: dict[int, ShapeEvidence]) -> bool:
+        """shapes are the new ones of the file with evidence."""
+        row_count = _count_rows(shapes)
+        share = row_count / _count_rows(evidence.shapes)
+        if self._column.kind == "date":  # instants have become days
+            return share == 1 and not evidence.counts["time"]
+        are_categories = self._key_count < min(SAMPLE_SIZE, self._profile.max_row_count / 5)
+        are_categories &= sum(item.key_count for item in shapes.values()) < _MIN_SIGNIFICANT_COUNT
+        if are_categories or not self._has_identifiers:  # an excluded one may have been renamed
+            is_replaced = self._is_unaccounted and self.lost_share > 0 and share > _MAX_CHANCE_SHARE
+            return is_replaced or (not self._is_regular and self._has_fewer_records(evidence))
+        earlier = self._get_earlier_shapes()
+        patterns = {decode_shape(code)[0] for code in shapes} - {""}  # a missing key has none
+        size_counts = [sum(item.pattern == pattern for item in earlier) for pattern in patterns]
+        is_frequent = row_count >= _MIN_IDENTIFIER_COUNT and share > _MAX_STRAY_SHARE
+        if self._is_regular or sum(item.size > 0 for item in earlier) == 1:
+            is_lost = self._is_unaccounted or not self.has_earlier_keys(evidence)
+            if not patterns:
+                return is_lost and share > _MAX_CHANCE_SHARE
+            if share > _MAX_CHANCE_SHARE:
+                return is_lost or row_count >= _MIN_SIGNIFICANT_COUNT
+            return is_frequent or (self._is_unaccounted and min(size_counts) < 2)
+        # Two in n new keys are longer or shorter than each of n earlier ones.
+        max_share = max(_MAX_CHANCE_SHARE, 8 / max(self._key_count, 10))
+        is_unusual = row_count >= _MIN_SIGNIFICANT_COUNT and share > max_share
+        return is_unusual or (is_frequent and 0 in size_counts)
+
+    def _get_earlier_shapes(self) -> Sequence[KeyShape]:
+        return self._profile.shapes if self._is_regular else self._profile.text_shapes
+
+    def _list_new_shapes(self, evidence: ColumnEvidence) -> dict[int, ShapeEvidence]:
+        # Older records do not arrive while others leave.
+        may_be_backfill = not (self._is_unaccounted and _MAX_STRAY_SHARE < self.lost_share < 1)
+        shapes = {}
+        for code, item in (evidence.shapes if self._is_regular else evidence.text_shapes).items():
+            pattern, size = decode_shape(code)
+            if self._is_regular and pattern in self._counters:
+                is_usual = self._counters[pattern].explains_size(size, may_be_backfill)
             else:
-                is_new = not (sizes and min(sizes) <= size <= max(sizes))
-            shapes += [shape] * is_new
+                sizes = [x.size for x in self._get_earlier_shapes() if x.pattern == pattern]
+                is_usual = bool(sizes) and min(sizes) <= size <= max(sizes)
+                is_usual |= item.is_known and not self._is_regular  # only the padding differs
+            if not is_usual:
+                shapes[code] = item
         return shapes
 
-    def _describe_longer_keys(self, pattern: str) -> tuple[int, int, int]:
-        """Return 100 times the bounds of the numbers with more digits, and their row count."""
-        size = max(self._sizes[pattern])
-        shapes = [(*decode_shape(shape), item) for shape, item in self._total.shapes.items()]
-        longer = [(10**count, x) for other, count, x in shapes if other == pattern and count > size]
-        return (
-            min(scale * min(item.leading_digits) for scale, item in longer),
-            max(scale * (max(item.leading_digits) + 1) for scale, item in longer),
-            sum(item.row_count for _, item in longer),
-        )
 
-    def _fills_size(self, pattern: str) -> bool:
-        """Return whether the keys have passed from the earlier maximum to 99... without a jump."""
-        size, digits = max(self._sizes[pattern].items())
-        items = (
-            x for code, x in self._total.shapes.items() if decode_shape(code) == (pattern, size)
-        )
-        count = sum(other > digits for item in items for other in item.leading_digits)
-        return digits >= 80 or 2 * count >= 99 - digits
+def _has_regular_patterns(profile: KeyProfile) -> bool:
+    """Missing keys and stray ones like TEST do not count."""
+    counts = Counter[str]()
+    for item in profile.shapes:
+        counts[item.pattern] += item.max_row_count * bool(item.pattern)
+    patterns = {x for x, count in counts.items() if count > _MAX_STRAY_SHARE * counts.total()}
+    return (
+        any("9" in pattern for pattern in patterns)
+        and len(patterns) <= _MAX_REGULAR_PATTERN_COUNT
+        and (has_few_affixes(profile) or not patterns & OPAQUE_PATTERNS)
+    )
 
-    def _continues_counter(self, pattern: str) -> bool:
-        """A counter passes from 99... to 10..., and soon ends unless it leaves few gaps."""
-        first, last, row_count = self._describe_longer_keys(pattern)
-        return (
-            self._fills_size(pattern)
-            and first == 100 * 10 ** max(self._sizes[pattern])
-            and (last <= 5 * first or 200 * row_count >= last - first)
+
+def _extend_shapes(
+    earlier: Sequence[KeyShape], shapes: dict[int, ShapeEvidence]
+) -> tuple[KeyShape, ...]:
+    merged: dict[tuple[str, int], KeyShape] = {}
+    for item in *earlier, *summarize_shapes(shapes):
+        other = merged.get((item.pattern, item.size), item)
+        merged[item.pattern, item.size] = KeyShape(
+            item.pattern,
+            item.size,
+            min(item.min_leading_digits, other.min_leading_digits),
+            max(item.max_leading_digits, other.max_leading_digits),
+            max(item.max_row_count, other.max_row_count),
         )
+    return tuple(sorted(merged.values()))
+
+
+def _count_rows(shapes: dict[int, ShapeEvidence]) -> int:
+    return sum(item.row_count for item in shapes.values())
 
 
 def _compute_round_share(evidence: ColumnEvidence) -> float:

@@ -23,13 +23,14 @@ def find_erased_keys(
             )
             is_excluded = is_excluded | ((is_carried | is_given) & ~is_distinct)
             is_excluded |= find_rows(account.missed_digests[name], digests)[1]
-    if not account.deleted_names:
+    # The spelling of an excluded date in the vocabulary is unknown.
+    if not account.deleted_names and name not in account.date_names:
         return is_excluded & ~is_included
     # No row shows any more which keys were those of the deleted records.
     if count := int((~is_included & ~is_excluded).sum()):
         account.erased_key_counts[name] = count
         account.warn(
-            f"a new exclusion on column {account.deleted_names[0]!r} selects no record of a full "
-            f"snapshot, so the {count} keys of column {name!r} that no record has are erased"
+            f"a new exclusion on column {(*account.deleted_names, name)[0]!r} selects no record, "
+            f"so the {count} keys of column {name!r} that no record has are erased"
         )
     return ~is_included

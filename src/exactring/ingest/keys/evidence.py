@@ -18,9 +18,11 @@ MAX_AFFIX_COUNT = 64  # one more shows that the keys are free text
 _Key = TypeVar("_Key")
 _Value = TypeVar("_Value")
 
-# Of the included rows: those with a key, and those whose key is no integer, is a padded one, has a
-# time or another day in UTC, is round, or is a large float, which may stand for several integers.
-CountName = Literal["present", "text", "padded", "time", "offset", "round", "float", "inexact"]
+# Of the included rows: those with a key, and those whose key is no integer, is a padded one or a
+# non-ISO date, has a time or another day in UTC, is round, or is a large float, or an inexact one.
+CountName = Literal[
+    "present", "text", "padded", "date", "time", "offset", "round", "float", "inexact"
+]
 # Selected variants; included keys that have the digits of a known one, are excluded, or as above.
 ExampleName = Literal["variant", "resembling", "returned", "round", "inexact"]
 
@@ -29,12 +31,16 @@ class ShapeEvidence(NamedTuple):
     row_count: int
     leading_digits: frozenset[int]  # the first two of each key
     example: str
+    key_count: int  # the most distinct ones of one chunk
+    is_known: bool  # a key has an earlier affix; for a text shape, it is a sampled earlier key
 
     def merge_with(self, other: "ShapeEvidence") -> "ShapeEvidence":
         return ShapeEvidence(
             self.row_count + other.row_count,
             self.leading_digits | other.leading_digits,
             self.example,
+            max(self.key_count, other.key_count),
+            self.is_known or other.is_known,
         )
 
 
@@ -44,6 +50,9 @@ class ContainingKey(NamedTuple):
     entry_index: int  # of the value, in the column's known entries
     shape: int
     key: str
+    has_new_affix: bool
+    has_whole_value: bool  # and not only its number
+    is_consecutive: bool  # the adjacent numbers have a new affix too
 
 
 class ColumnEvidence(msgspec.Struct, kw_only=True):
@@ -61,11 +70,13 @@ class ColumnEvidence(msgspec.Struct, kw_only=True):
     retained_index: int | None = None  # in a rebuild, of the first included record that they select
     # The included keys.
     shapes: dict[int, ShapeEvidence] = {}
+    text_shapes: dict[int, ShapeEvidence] = {}
     affixes: tuple[int, ...] = ()
     sample: bytes = b""
-    # The known entries that a key is, and those whose digits another key has.
+    # The known entries that a key is, and whose digits another key has, or one with a new affix.
     found_indices: frozenset[int] = frozenset()
     resembled_indices: frozenset[int] = frozenset()
+    renamed_indices: frozenset[int] = frozenset()
     containing_keys: tuple[ContainingKey, ...] = ()
 
     def list_rows(self, table: Literal["carried", "given"]) -> Int64Array:
@@ -99,7 +110,7 @@ def merge_columns(parts: Sequence[ColumnEvidence]) -> ColumnEvidence:
 
     are_flags = all(part.flags is not None for part in parts)
     retained = (part.retained_index for part in parts if part.retained_index is not None)
-    containing = {item[:2]: item for item in join_tuples(lambda part: part.containing_keys)[::-1]}
+    containing = {x._replace(key=""): x for x in join_tuples(lambda x: x.containing_keys)[::-1]}
     return ColumnEvidence(
         counts=_merge_mappings((part.counts for part in parts), operator.add),
         examples=_merge_mappings((part.examples for part in parts), _merge_examples),
@@ -113,10 +124,12 @@ def merge_columns(parts: Sequence[ColumnEvidence]) -> ColumnEvidence:
         selected_sample=thin_sample(*(decode_rows(x.selected_sample) for x in parts)).tobytes(),
         retained_index=min(retained, default=None),
         shapes=_merge_mappings((part.shapes for part in parts), ShapeEvidence.merge_with),
+        text_shapes=_merge_mappings((part.text_shapes for part in parts), ShapeEvidence.merge_with),
         affixes=thin_affixes(join_tuples(lambda part: part.affixes)),
         sample=thin_sample(*(decode_rows(part.sample) for part in parts)).tobytes(),
         found_indices=frozenset(join_tuples(lambda part: part.found_indices)),
         resembled_indices=frozenset(join_tuples(lambda part: part.resembled_indices)),
+        renamed_indices=frozenset(join_tuples(lambda part: part.renamed_indices)),
         containing_keys=tuple(sorted(containing.values())),
     )
 

@@ -3,9 +3,10 @@
 import functools
 
 import numpy as np
+import pyarrow as pa
 import pyarrow.compute as pc
 
-from exactring.datasets.stored_keys import KeyProfile
+from exactring.datasets.stored_keys import ROW_BYTES, KeyProfile
 from exactring.ingest.keys.canonical import ColumnKeys
 from exactring.ingest.keys.digest_tables import Rows, decode_rows, find_rows, sort_rows
 from exactring.ingest.keys.evidence import (
@@ -15,13 +16,16 @@ from exactring.ingest.keys.evidence import (
     CountName,
     ShapeEvidence,
 )
+from exactring.ingest.keys.forms import ISO_DATE
 from exactring.ingest.keys.given import MAX_EXAMPLE_COUNT
 from exactring.ingest.keys.matching import ColumnPlan
 from exactring.ingest.keys.shapes import (
     KeyDescriptions,
     decode_shape,
+    describe_forms,
     describe_keys,
     find_containing_keys,
+    list_text_shapes,
     thin_sample,
 )
 from exactring.ingest.keys.times import DAY_LENGTH
@@ -31,6 +35,8 @@ from exactring.job.arrays import Int64Array
 
 _FLAG_WORDS = frozenset({*"01tfyn", "true", "false", "yes", "no"})
 _MIN_IDENTIFYING_DIGIT_COUNT = 9  # in free text, fewer digits recur by chance
+_ADJACENT_OFFSETS = np.arange(1, 6)
+_MAX_PREFIX_LENGTH = 32
 
 
 @functools.lru_cache(maxsize=64)
@@ -44,6 +50,12 @@ def list_known_entries(column: ColumnPlan) -> Rows:
     return _unite_samples(
         profile.sample, profile.current_sample, column.stored.value_sample, column.given_sample
     )
+
+
+def has_few_affixes(profile: KeyProfile) -> bool:
+    """Return whether keys share their affixes, unlike random codes and free text."""
+    key_count = len(profile.sample) // ROW_BYTES
+    return len(profile.affixes) <= min(MAX_AFFIX_COUNT, max(3, key_count // 2))
 
 
 def list_examples(keys: ColumnKeys, is_example: Mask) -> tuple[str, ...]:
@@ -63,16 +75,25 @@ def profile_keys(
         "text": ~is_integer,
         "padded": is_integer
         & convert_to_mask(pc.and_(pc.starts_with(keys.keys, "0"), pc.not_equal(keys.keys, "0"))),
+        "date": _match_other_dates(keys),
         "time": convert_to_mask(pc.greater(pc.binary_length(keys.keys), DAY_LENGTH)),
         "offset": convert_to_mask(keys.local_days.is_valid()),
         "round": described.is_round,
     }
     affixes = np.sort(convert_to_numpy(pc.unique(described.affixes[is_included])))
+    profile, known = column.stored.profile or KeyProfile(), list_known_entries(column)
+    has_known_affix = np.isin(described.affixes, profile.affixes)
+    has_digits = find_rows(known, described.entries, np.uint64(0))[1] & keys.is_present
+    is_known = np.zeros_like(has_digits)
+    rows, is_known[has_digits] = find_rows(known, described.entries[has_digits])
     evidence = ColumnEvidence(
         counts={name: int(row_counts @ (mask & is_included)) for name, mask in masks.items()},
         examples={"round": list_examples(keys, described.is_round & is_included)},
         flags=_list_flags(keys),
-        shapes=_count_shapes(keys, described, row_counts),
+        shapes=_count_shapes(keys, described, row_counts, has_known_affix),
+        text_shapes=_count_shapes(
+            keys, described._replace(shapes=list_text_shapes(keys)), row_counts, is_known
+        ),
         affixes=tuple(affixes[: MAX_AFFIX_COUNT + 1].tolist()),
         sample=thin_sample(described.entries[is_included]).tobytes(),
     )
@@ -80,20 +101,26 @@ def profile_keys(
         evidence.selected_sample = thin_sample(described.entries[has_value]).tobytes()
         was_selected = find_rows(decode_rows(column.stored.value_sample), described.entries)[1]
         evidence.examples["returned"] = list_examples(keys, was_selected & is_included)
-    if len(known := list_known_entries(column)) > 0:
-        has_digits = find_rows(known, described.entries, np.uint64(0))[1] & keys.is_present
-        rows, is_known = find_rows(known, described.entries[has_digits])
-        evidence.found_indices = frozenset(rows[is_known].tolist())
-        has_digits[has_digits] = ~is_known
-        is_resembling = has_digits & is_included
-        is_resembled = np.isin(known[:, 0], described.entries[is_resembling, 0])
-        evidence.resembled_indices = frozenset(np.flatnonzero(is_resembled).tolist())
+    if len(known) > 0:
+        evidence.found_indices = frozenset(rows[is_known[has_digits]].tolist())
+        is_resembling = has_digits & ~is_known & is_included
+        if not has_few_affixes(profile):
+            is_resembling &= described.digit_counts >= _MIN_IDENTIFYING_DIGIT_COUNT
+        evidence.resembled_indices, evidence.renamed_indices = (
+            frozenset(np.flatnonzero(np.isin(known[:, 0], described.entries[mask, 0])).tolist())
+            for mask in (is_resembling, is_resembling & ~has_known_affix)
+        )
         evidence.examples["resembling"] = list_examples(keys, is_resembling)
         if column.stored.profile and column.compares_keys:
             evidence.containing_keys = _list_containing_keys(
-                column, keys, described, is_included, is_resembling
+                column, keys, described, is_included, is_resembling, ~has_known_affix
             )
     return evidence
+
+
+def _match_other_dates(keys: ColumnKeys) -> Mask:
+    is_date = convert_to_mask(keys.times.is_valid())
+    return is_date & ~match_pattern(keys.keys, ISO_DATE) if is_date.any() else is_date
 
 
 def _list_flags(keys: ColumnKeys) -> tuple[str, ...] | None:
@@ -104,7 +131,7 @@ def _list_flags(keys: ColumnKeys) -> tuple[str, ...] | None:
 
 
 def _count_shapes(
-    keys: ColumnKeys, described: KeyDescriptions, row_counts: Int64Array
+    keys: ColumnKeys, described: KeyDescriptions, row_counts: Int64Array, is_known: Mask
 ) -> dict[int, ShapeEvidence]:
     """A missing key has the shape 0."""
     indices = np.flatnonzero(row_counts)
@@ -117,6 +144,8 @@ def _count_shapes(
         np.bincount(groups, row_counts[indices]).astype(np.int64).tolist(),
         [frozenset(np.flatnonzero(mask).tolist()) for mask in has_digits],
         keys.keys.take(firsts).fill_null("").to_pylist(),
+        np.bincount(groups).tolist(),
+        (np.bincount(groups[is_known[indices]], minlength=count) > 0).tolist(),
     )
     return dict(zip(encoded.dictionary.to_pylist(), map(ShapeEvidence, *fields), strict=True))
 
@@ -127,17 +156,18 @@ def _list_containing_keys(
     described: KeyDescriptions,
     is_included: Mask,
     is_resembling: Mask,
+    has_new_affix: Mask,
 ) -> tuple[ContainingKey, ...]:
     profile = column.stored.profile or KeyProfile()
     values = _unite_samples(column.stored.value_sample, column.given_sample)
     entry_indices = find_rows(list_known_entries(column), values)[0]
-    if len(profile.affixes) > MAX_AFFIX_COUNT:
-        is_new = is_resembling & (described.digit_counts >= _MIN_IDENTIFYING_DIGIT_COUNT)
+    if not has_few_affixes(profile):
+        is_new = is_resembling
         longest = {}
     else:
-        is_new = ~np.isin(described.affixes, profile.affixes)
+        is_new = has_new_affix
         longest = {item.pattern: item for item in profile.shapes if "9" in item.pattern}
-    found = []
+    found: list[tuple[int, int]] = []
     for shape in pc.unique(described.shapes[is_included]).to_pylist() if len(values) > 0 else ():
         pattern, size = decode_shape(shape)
         is_checked, width = is_new | bool(longest and pattern not in longest), 0
@@ -153,7 +183,33 @@ def _list_containing_keys(
             if width and earlier and size > width and earlier.max_leading_digits == 10:
                 shorter = find_containing_keys(described.forms.take(indices), values, width - 1)
                 rows = np.maximum(rows, shorter)  # most earlier keys may have one digit less
-            texts = keys.keys.take(indices[rows[rows >= 0]]).to_pylist()
-            pairs = zip(entry_indices[rows >= 0].tolist(), texts, strict=True)
-            found += [ContainingKey(entry_index, shape, text) for entry_index, text in pairs]
-    return tuple(found)
+            found += zip(np.flatnonzero(rows >= 0), indices[rows[rows >= 0]], strict=True)
+    if not found:
+        return ()
+    value_indices, indices = np.array(found).T
+    return tuple(
+        map(
+            ContainingKey,
+            entry_indices[value_indices].tolist(),
+            described.shapes[indices].tolist(),
+            keys.keys.take(indices).to_pylist(),
+            has_new_affix[indices].tolist(),
+            _match_suffixes(described.forms.take(indices), values[value_indices]).tolist(),
+            _match_consecutive(described.numbers[indices], described.numbers[is_new]).tolist(),
+        )
+    )
+
+
+def _match_suffixes(forms: pa.Array, entries: Rows) -> Mask:
+    """Return for each of forms whether it is a prefix and the key of its item of entries."""
+    is_match = np.zeros(len(forms), np.bool_)
+    for start in range(1, _MAX_PREFIX_LENGTH):
+        suffixes = describe_forms(pc.utf8_slice_codeunits(forms, start))
+        is_match |= suffixes.entries[:, 1] == entries[:, 1]
+    return is_match
+
+
+def _match_consecutive(numbers: Int64Array, series: Int64Array) -> Mask:
+    """Return for which of numbers series has the next five, or the previous five."""
+    adjacent = numbers[:, None, None] + np.array([_ADJACENT_OFFSETS, -_ADJACENT_OFFSETS])
+    return np.asarray(np.any(np.isin(adjacent, series).all(axis=2), axis=1))

@@ -1,5 +1,6 @@
 """The shapes and the sample of a column's keys, which show whether a later export changed them."""
 
+import string
 from typing import NamedTuple
 
 import numpy as np
@@ -15,9 +16,11 @@ from exactring.job.arrays import Bytes, Int64Array
 from exactring.kernels.jit import compile_kernel, inline_kernel
 
 SAMPLE_SIZE = 1024
-OPAQUE_PATTERN = "*"  # of a key with more than _MAX_RUN_COUNT runs, like a hash
+OPAQUE_PATTERNS = frozenset({"99", "AA"})  # of keys with more than _MAX_RUN_COUNT runs, like hashes
 _MAX_RUN_COUNT = 4
-_ZERO, _NINE, _LETTER, _LAST_LETTER, _OPAQUE = b"09AZ*"
+_ZERO, _NINE, _LETTER, _LAST_LETTER = b"09AZ"
+_IS_SEPARATOR = np.isin(np.arange(256), list(b" -_,./{}"))
+_IS_PUNCTUATION = np.isin(np.arange(256), list(string.punctuation.encode())) & ~_IS_SEPARATOR
 _TEXTS = "Array(int64, 1, 'C', readonly=True), Array(uint8, 1, 'C', readonly=True)"
 _EXPONENT_FORM = r"^\s*[-+]?\d(?:[.,](?P<fraction>\d+)[eE]\+?|[eE]\+)(?P<exponent>\d{1,2})\s*$"
 
@@ -31,6 +34,7 @@ class KeyDescriptions(NamedTuple):
     shapes: Int64Array  # see decode_shape
     leading_digits: Int64Array
     digit_counts: Int64Array
+    numbers: Int64Array  # that the digits spell, modulo 2**64
     is_round: Mask  # a multiple of 10, or a large number that a float has exactly
 
 
@@ -74,26 +78,47 @@ def _describe_texts(offsets: Int64Array, content: Bytes, entries: Rows, fields: 
                     symbol = _LETTER
             if symbol != last_symbol:
                 pattern, run_count, last_symbol = pattern << 8 | symbol, run_count + 1, symbol
-        is_counter = digit_count > 0 and run_count <= _MAX_RUN_COUNT
-        pattern = pattern if run_count <= _MAX_RUN_COUNT else _OPAQUE
+        if run_count > _MAX_RUN_COUNT:
+            pattern = 0x101 * (_NINE if digit_count else _LETTER)
         entries[row, 0] = _hash_word(number if digit_count else text_hash)
         entries[row, 1] = _hash_word(text_hash)
         fields[0, row] = _hash_word(affix_hash) >> np.uint64(32)
-        fields[0, row] = fields[0, row] << 8 | (stop - start - digit_count) & 255
-        fields[1, row] = (digit_count if is_counter else stop - start) << 32 | pattern
-        fields[2, row], fields[3, row] = leading_digits, digit_count
-        fields[4, row] = digit_count > 0 and (
+        fields[1, row] = (digit_count if digit_count else stop - start) << 32 | pattern
+        fields[2, row], fields[3, row], fields[4, row] = leading_digits, digit_count, number
+        fields[5, row] = digit_count > 0 and (
             content[stop - 1] == _ZERO or _fits_float(number, 24) or _fits_float(number, 53)
         )
 
 
 def describe_keys(keys: ColumnKeys) -> KeyDescriptions:
-    forms, count = keys.shortest_forms, len(keys.keys)
-    entries, fields = np.empty((count, 2), np.uint64), np.empty((5, count), np.int64)
+    return describe_forms(keys.shortest_forms)
+
+
+def describe_forms(forms: pa.Array) -> KeyDescriptions:
+    entries, fields = np.empty((len(forms), 2), np.uint64), np.empty((6, len(forms)), np.int64)
     _describe_texts(*get_text_buffers(forms), entries, fields)
+    affixes, shapes, leading_digits, digit_counts, numbers, is_round = fields
     return KeyDescriptions(
-        forms, entries, fields[0], fields[1], fields[2], fields[3], fields[4] > 0
+        forms, entries, affixes, shapes, leading_digits, digit_counts, numbers, is_round > 0
     )
+
+
+@compile_kernel(f"void({_TEXTS}, int64[::1])")
+def _measure_texts(offsets: Int64Array, content: Bytes, shapes: Int64Array) -> None:
+    for row in range(len(offsets) - 1):
+        pattern, size = _LETTER, 0
+        for index in range(offsets[row], offsets[row + 1]):
+            size += not _IS_SEPARATOR[content[index]]
+            if _IS_PUNCTUATION[content[index]] and pattern == _LETTER:
+                pattern = int(content[index])
+        shapes[row] = size << 32 | pattern
+
+
+def list_text_shapes(keys: ColumnKeys) -> Int64Array:
+    """Return the shape of each key as it is written: all random codes of one length share it."""
+    shapes = np.empty(len(keys.keys), np.int64)
+    _measure_texts(*get_text_buffers(keys.keys.fill_null("")), shapes)
+    return shapes
 
 
 def decode_shape(shape: int) -> tuple[str, int]:
@@ -115,6 +140,8 @@ def _find_numbers(
             if stop == count or positions[stop] > positions[stop - 1] + 1:
                 if stop - start >= longest[1] - longest[0]:
                     longest = start, stop
+                if start == 0:
+                    spans.append((0, stop))
                 start = stop
             if 0 < width <= stop:
                 spans.append((stop - width, stop))
@@ -134,8 +161,8 @@ def _find_numbers(
 def find_containing_keys(forms: pa.Array, sample: Rows, width: int) -> Int64Array:
     """Return for each entry of sample the index of one of forms that contains its number, or -1.
 
-    The number is all the digits of a form, or its longest run of them. With a width, it may also be
-    that many adjacent ones, or all but the last.
+    The number is all the digits of a form, or its first or longest run of them. With a width, it
+    may also be that many adjacent ones, or all but the last.
     """
     rows = np.full(len(sample), -1)
     _find_numbers(*get_text_buffers(forms), width, np.ascontiguousarray(sample[:, 0]), rows)

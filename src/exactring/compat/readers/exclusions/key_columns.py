@@ -328,6 +328,14 @@ def find_stored_key_values(
                 yield from find_selecting_items(column.take_rows(rows), matchers)
 
 
+def iterate_key_lines(directory: Path, manifest: Manifest, index: int) -> Iterator[pa.Array]:
+    """Yield the lines of key column index in blocks, with null for an empty one."""
+    path, key = directory / get_keys_name(index), manifest.key_columns[index]
+    for start, content in _read_blocks(path, key.file_hash):
+        lines = _build_stored_column(path, key.name, content, _STORED_RULES, start).cells
+        yield pc.if_else(pc.equal(lines, ""), None, lines)
+
+
 def _split_missing_values(lines: Column) -> tuple[Column, Column]:
     """Return the keys without those of a --missing-value, and with them."""
     is_missing = pc.starts_with(lines.cells, _MISSING_PREFIX)

@@ -1,0 +1,135 @@
+"""Changed keys and ordinary weeks that resemble each other, for several kinds of keys."""
+
+import hashlib
+import random
+import uuid
+import zlib
+
+import pytest
+
+from exactring.errors import InputError
+from exactring.ingest.options import Dialect
+from tests.support.exclusions import write_bundle_preprocessing
+from tests.support.ingest.weekly_keys import prepare_week
+
+REFUSAL = r"column 'id' has keys like '.*--allow-unmatched id"
+EXCLUDED_INDEX = 7
+
+
+def hash_key(key):
+    return hashlib.sha256(str(key).encode()).hexdigest()[:32]
+
+
+def format_keys(pattern, *bounds):
+    return [pattern.format(number) for number in range(*bounds)]
+
+
+def draw_codes(*bounds):
+    alphabet = "ABCDEFGHJKLMNPQRSTUVWXYZ23456789"
+    return ["".join(random.Random(seed).choices(alphabet, k=8)) for seed in range(*bounds)]
+
+
+def delete_excluded_key(keys):
+    return keys[:EXCLUDED_INDEX] + keys[EXCLUDED_INDEX + 1 :]
+
+
+NUMBERS, LOANS = format_keys("{}", 100_000, 100_600), format_keys("LN-{:06}", 1, 601)
+SPARSE = [str(random.Random(seed).randrange(10**8, 10**9)) for seed in range(600)]
+UUIDS, CODES = [str(uuid.UUID(hash_key(index))) for index in range(600)], draw_codes(600)
+ADDRESSES = [f"{(code * 4)[: 4 + index % 25]}@example.com" for index, code in enumerate(CODES)]
+BRANCHES = [f"{branch}-{number}" for number in range(2000, 2200) for branch in ("NY", "LA", "SF")]
+STRAY_KEYS = ["TEST", "", "TMP-1", "7a", "1-2"]
+
+# The keys of the first week, and the files of the second.
+CHANGED_WEEKS = {
+    "hashed month of a panel": (
+        NUMBERS,
+        [NUMBERS * 11 + [zlib.crc32(x.encode()) for x in NUMBERS]],
+    ),
+    "truncated month of a panel": (UUIDS, [UUIDS * 3 + [key[:8] for key in UUIDS]]),
+    "rounded month of a panel": (SPARSE, [SPARSE * 3 + [round(int(x), -3) for x in SPARSE]]),
+    "further file of few keys": (NUMBERS[:12], [NUMBERS[:12], [*map(hash_key, NUMBERS[:12])]]),
+    "further file of codes": (CODES, [CODES, [f"{key}-01" for key in CODES[:200]]]),
+    "suffix of one uuid": (UUIDS, [[*delete_excluded_key(UUIDS), f"{UUIDS[EXCLUDED_INDEX]}0"]]),
+    "hashed addresses": (ADDRESSES, [[*map(hash_key, ADDRESSES)]]),
+    "renamed branches": (BRANCHES, [[f"Q{key[1:]}" for key in BRANCHES]]),
+    "renamed month of a panel": (LOANS, [LOANS, format_keys("LO-{:06}", 1, 601)]),
+    "renamed scattered keys": (LOANS, [LOANS, format_keys("LO-{:06}", 1, 601, 7)]),
+    "further prefix": (LOANS, [LOANS, format_keys("US-LN-{:06}", 1, 101)]),
+    "hexadecimal": (format_keys("{}", 500, 3000), [format_keys("{:x}", 500, 3000)]),
+    "truncation like a backfill": (SPARSE, [SPARSE, [key[:-1] for key in SPARSE]]),
+}
+ORDINARY_WEEKS = {
+    "backfill": (NUMBERS, [range(99_700, 100_000), NUMBERS]),
+    "only a backfill": (NUMBERS, [range(99_700, 100_000)]),
+    "series from 1": (NUMBERS, [delete_excluded_key(NUMBERS), format_keys("MG{}", 1, 100)]),
+    "series in a window": (NUMBERS, [NUMBERS[200:] + format_keys("MG-{:06}", 1, 100)]),
+    "series with the excluded number": (LOANS, [LOANS, format_keys("AUTO-{:06}", 1, 100)]),
+    "series with a deleted number": (
+        LOANS,
+        [delete_excluded_key(LOANS), format_keys("MG-{:06}", 1, 100)],
+    ),
+    "more codes": (CODES[:60], [CODES[20:]]),
+    "more codes than few": (CODES[:12], [CODES[10:]]),
+    "one more digit beside stray keys": (
+        [*format_keys("{}", 99_400, 100_000), *STRAY_KEYS],
+        [range(99_700, 100_300)],
+    ),
+    "longer term": (["60", "12", "36"] * 99, [["60", "12", "36", "120"] * 70]),
+    "new product": (["CARD", "TEST", "AUTO"] * 99, [["CARD", "TEST", "AUTO", "MORTGAGE"] * 70]),
+}
+
+
+@pytest.mark.parametrize("name", CHANGED_WEEKS)
+def test_changed_week_is_refused(preparer, name):
+    keys, files = CHANGED_WEEKS[name]
+    prepare_week(preparer, [keys], keys[EXCLUDED_INDEX], ignore=["id"])
+    with pytest.raises(InputError, match=REFUSAL):
+        prepare_week(preparer, files, ignore=["id"])
+
+
+@pytest.mark.parametrize("name", ORDINARY_WEEKS)
+def test_ordinary_week_is_accepted(preparer, name):
+    keys, files = ORDINARY_WEEKS[name]
+    prepare_week(preparer, [keys], keys[EXCLUDED_INDEX], ignore=["id"])
+    cells = [key for file in files for key in file]
+    expected = [index for index, key in enumerate(cells) if key == keys[EXCLUDED_INDEX]]
+    for _ in range(2):
+        assert prepare_week(preparer, files, ignore=["id"]) == expected
+
+
+@pytest.mark.parametrize("reader_version", [3, 4])
+@pytest.mark.parametrize("keys", [NUMBERS, format_keys("{}", 1, 601), LOANS, UUIDS])
+def test_first_week_after_an_upgrade_accepts_deleted_rows(preparer, reader_version, keys):
+    dialect = Dialect(reader_version=reader_version)
+    prepare_week(preparer, [keys], keys[107], keys[500], dialect=dialect)
+    dataset, bundle = preparer.output, write_bundle_preprocessing(preparer.output)
+    for parent in dataset, bundle:
+        assert prepare_week(preparer, [keys[:107] + keys[108:]], preprocessing=parent) == [499]
+        assert prepare_week(preparer, [keys[200:]], preprocessing=parent) == [300]
+        for pattern in "X{}", "{}5":
+            changed = [*map(pattern.format, keys[:200]), *keys[200:]]
+            with pytest.raises(InputError, match=REFUSAL):
+                prepare_week(preparer, [changed], preprocessing=parent)
+    assert prepare_week(preparer, [keys[200:500]], preprocessing=dataset) == []
+    with pytest.raises(InputError, match=REFUSAL):
+        prepare_week(preparer, [[*keys[200:500], f"X{keys[107]}"]])
+
+
+@pytest.mark.parametrize("pattern", ["{1:02}/{0:02}/2020", "{1}/{0}/2020"])
+def test_released_text_date_refuses_another_date_order(preparer, pattern):
+    days = (29, 2), (4, 3), (15, 3), (3, 4)
+    cells = ["{:02}/{:02}/2020".format(*day) for day in days]
+    prepare_week(preparer, [cells], cells[1], ignore=[], dialect=Dialect(reader_version=3))
+    for _ in range(2):
+        with pytest.raises(InputError, match="order of day and month"):
+            prepare_week(preparer, [[pattern.format(*day) for day in days]], ignore=[])
+        assert prepare_week(preparer, [cells], ignore=[]) == [1]
+
+
+def test_date_category_loses_its_embedding_row_in_any_spelling(preparer):
+    cells = ["25/05/1980", "26/05/1980", "27/05/1980"]
+    prepare_week(preparer, [cells * 9], categorical=["id"], keys=["id"])
+    bundle = write_bundle_preprocessing(preparer.output, 'column = "id"\nvalues = ["1980-05-25"]')
+    prepare_week(preparer, [cells[1:] * 2], preprocessing=bundle)
+    assert preparer.result.manifest.preprocessing.categorical_columns[0].cardinality == 4
