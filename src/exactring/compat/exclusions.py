@@ -35,6 +35,7 @@ from exactring.ingest.keys.digest_tables import (
     Rows,
     build_rows,
     decode_rows,
+    digest_texts,
     find_rows,
     open_temporary_table,
     sort_rows,
@@ -49,7 +50,9 @@ from exactring.ingest.keys.plan import CarriedExclusions
 from exactring.ingest.keys.profiling import profile_keys
 from exactring.ingest.keys.ranges import get_range_kind, list_order_marks, read_range
 from exactring.ingest.options import PrepareOptions
+from exactring.ingest.sources.chunk import Mask
 from exactring.ingest.values.notation import FixedNotation
+from exactring.ingest.values.text import build_text_array
 from exactring.object_store import parse_path
 
 _BUNDLE_SUBDIRECTORY = "preprocessing"
@@ -166,7 +169,7 @@ def _convert_column(
     shared = collect_rows(items, name, "shared")
     indices, is_found = find_rows(folded, shared, np.uint64(0))
     rows = sort_rows(
-        build_rows(values, values, True),
+        build_rows(values, values, ~_match_added_spellings(name, values, texts)),
         build_rows(folded, np.zeros_like(folded), False),
         build_rows(folded[indices[is_found]], shared[is_found, ::-1], False),
     )
@@ -188,6 +191,15 @@ def _convert_column(
         is_converted=len(texts) > 0 or has_key_range,
         date_order=notation.date_orders.get(name) if kind == "text" and len(texts) > 0 else None,
     )
+
+
+def _match_added_spellings(name: str, digests: Rows, texts: Rows) -> Mask:
+    """Reader 4 adds 2.000 to an earlier reader's 2 in texts, which is no further value."""
+    plain, grouped = (
+        digest_texts(name, build_text_array(f"{number}{suffix}" for number in range(-999, 1000)))
+        for suffix in ("", ".000")
+    )
+    return find_rows(sort_rows(grouped[find_rows(texts, plain)[1]]), digests)[1]
 
 
 def _add_profile(column: StoredKeyColumn, directory: Path, manifest: Manifest) -> StoredKeyColumn:

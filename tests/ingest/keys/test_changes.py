@@ -116,6 +116,12 @@ def test_first_week_after_an_upgrade_accepts_deleted_rows(preparer, reader_versi
         prepare_week(preparer, [[*keys[200:500], f"X{keys[107]}"]])
 
 
+def test_released_exclusion_of_a_small_number_accepts_an_unchanged_file(preparer):
+    keys = [*range(1, 50), *format_keys("N{}", 100, 150)]
+    prepare_week(preparer, [keys], 7, ignore=["id"], dialect=Dialect(reader_version=3))
+    assert prepare_week(preparer, [keys], ignore=["id"]) == [6]
+
+
 @pytest.mark.parametrize("pattern", ["{1:02}/{0:02}/2020", "{1}/{0}/2020"])
 def test_released_text_date_refuses_another_date_order(preparer, pattern):
     days = (29, 2), (4, 3), (15, 3), (3, 4)
@@ -133,3 +139,30 @@ def test_date_category_loses_its_embedding_row_in_any_spelling(preparer):
     bundle = write_bundle_preprocessing(preparer.output, 'column = "id"\nvalues = ["1980-05-25"]')
     prepare_week(preparer, [cells[1:] * 2], preprocessing=bundle)
     assert preparer.result.manifest.preprocessing.categorical_columns[0].cardinality == 4
+
+
+@pytest.mark.xfail(strict=True, reason="the changed keys have the shape of new records")
+@pytest.mark.parametrize(
+    ("keys", "changed"),
+    [(UUIDS, [*map(hash_key, UUIDS)]), (LOANS, [*map("{}5".format, LOANS[:50]), *LOANS[50:]])],
+)
+def test_changed_keys_of_an_earlier_shape_are_refused(preparer, keys, changed):
+    prepare_week(preparer, [keys], keys[EXCLUDED_INDEX])
+    with pytest.raises(InputError, match=REFUSAL):
+        prepare_week(preparer, [changed])
+
+
+@pytest.mark.xfail(
+    strict=True, reason="an earlier release stored no shapes and no key's date order"
+)
+@pytest.mark.parametrize(
+    ("keys", "changed"),
+    [
+        (NUMBERS, [*NUMBERS, *map("LN{}".format, NUMBERS)]),
+        (["04/03/2020", "03/04/2020", "15/03/2020"], ["03/04/2020", "04/03/2020", "03/15/2020"]),
+    ],
+)
+def test_released_bundle_refuses_changed_keys_beside_a_match(preparer, keys, changed):
+    prepare_week(preparer, [keys], keys[0], dialect=Dialect(reader_version=3))
+    with pytest.raises(InputError):
+        prepare_week(preparer, [changed], preprocessing=write_bundle_preprocessing(preparer.output))
