@@ -40,13 +40,41 @@ weeks were refused, and 31 of 240 changes were accepted. Most of those were trun
 each shape and the lengths of affixes gave 0 of 60 and 9 of 240, before the last fix of the table. Eight of the nine add a file of changed keys beside intact ones, and all are
 truncations to a known size or changes of short random codes. They remain the documented limit.
 
+## What the independent test changed
+
+Its list was written before it read the code: 16 kinds of keys, 12 to 3,000 of them, and 31 changes in eight parts of the input, such as one month of a
+panel or only the excluded rows. It called `prepare` in one process. The rules were fitted to these same cases, so the last row is optimistic.
+
+| Version | Wrong records, of 3,599 changed weeks | Refused, of 1,406 ordinary weeks |
+|---|---|---|
+| Before | 580 | 219 |
+| With the first five rows below | 249 | 107 |
+| Final | 235 | 91 |
+
+| Failure | Cause and fix |
+|---|---|
+| A hashed or rounded month of a panel passed | A file with any earlier key was trusted. A frequent new shape is now refused unless it is a series |
+| Affixes on UUIDs passed, and new random codes were refused | Their runs of letters and digits vary by chance. Such columns now compare the written length and the first punctuation mark |
+| Changes of 12 keys passed | Under 20 keys were categories. Now only keys that repeat are |
+| Backfills were refused | A counter could only grow. It may now continue downward, at its density |
+| `MG-000008` beside an excluded `LN-000008` depended on the length of its prefix | It is accepted if its numbers are consecutive, and neither replace nor repeat the earlier ones |
+| A new product, or a term of 120 beside an excluded 12, was refused in 31 of 32 weeks | Any fall in the count was a loss. Now the share must halve: 1 of 32. A new state code is now refused in 3 of 16 weeks, and was in none |
+| The first week after an upgrade refused any deletion | The profile now comes from the dataset's key file. A bundle has none, so half of its values must match, among keys of one form |
+| It could also refuse an unchanged file, if reader 3 had excluded a number below 1,000 | The added spelling `7.000` counted as an unmatched value |
+| The category `25/05/1980` kept its embedding row, and a released text date was compared after a swap of day and month | Reader 4 had a rule for each. Now such a column loses its unused keys, and the stored order is compared |
+
+All 91 refusals are of a new series that starts at 1 or reuses earlier numbers. `MG7` beside `7` cannot be told from the problem above.
+Most of the 235 keep a shape of the column, or change one or two rows. 30 changed weeks and 6 ordinary ones became worse, half of them with 12 addresses.
+Refusing a new padded width would find a check digit after `LN-0012`, but also refuse new records with another padding, so it was not built.
+The cost of the second shape for each key was not measured.
+
 ## Other decisions
 
 - **A variant beside its key** (`007` and `7`) is decided over the whole input. Refusing it only across files would have made the result depend on the split.
 - **A day against times with an offset** is refused if UTC and the cell's zone select differently. Refusing only local midnights would have left `00:30+01:00` silent.
 - **`--allow-unmatched` learns nothing**, unless earlier keys remain and no new one contains an excluded key. Otherwise one use would accept the changed keys forever, and without the exception a new series would need the option every week.
 - **A deleted borrower's keys** are erased only if the input also has half as many rows as the largest earlier one. The sample alone takes an increment for a snapshot in a column like the state.
-- **The digests are those of formats 1 to 3**, since bundles have no plain values to hash again. Those formats have no profile, so their first successor refuses any unmatched key.
+- **The digests are those of formats 1 to 3**, since bundles have no plain values to hash again.
 
 ## Long lists
 
@@ -75,8 +103,8 @@ column, so it cannot wait for the first exclusion.
 ## What did not improve
 
 The code is hardly shorter: about 3,600 lines against 3,900. Dates, ranges, missing values, lifting and the documented variants take most of it.
-Many spellings that reader 4 matched are now refused, and their tests are in `tests/compat/exclusions/`. A category like `25/05/1980` that an
-ISO date excludes keeps its embedding row if the input has no such row and is no full snapshot.
+Many spellings that reader 4 matched are now refused, and their tests are in `tests/compat/exclusions/`. The case of non-ASCII keys follows PyArrow's Unicode tables, and
+the local day of a named time zone follows the installed database.
 
 Three shared scripts flip a byte of the base64 digests in a lineage, which no longer has them, so their set-up fails: `preprocessing_ignores_checksums`,
 `altered_lineage_drops_exclusion` and `damaged_lineage_drops_exclusion`. `test_weekly_bundles.py` damages a bundle's lineage and table, and

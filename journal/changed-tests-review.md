@@ -294,3 +294,16 @@ The independent test of the cluster record, which wrote neither, compared the re
 | `test_reads_during_a_shutdown_…`; exit code 6 in `test_machine_that_switches_after_sigterm_…` | As strict: exact expectations of documented changes |
 | `test_copy_of_a_received_vote_counts_as_restored`, deleted with the second vote protocol | **Weaker**: it had no successor, and an adoption [ignored that marker](bugs/new-adoption-trusts-another-run.md). **Restored** in `test_run_adoption.py`. |
 | The other tests of vote transfers | Their code is deleted. The model of two runs that replaces them has no `retire`, zones or disk faults. |
+
+## Typed keys and accounted exclusions
+
+Of the 196 test functions of d4ffc713 about keys and exclusions, all remain by name, except three former expected failures that now require a refusal.
+53 functions run only with reader 4. The independent test compared the names, and read those about date categories, float32 keys and released dates.
+
+| Test | Verdict |
+|---|---|
+| The embedding row of `25/05/1980` | Weaker. **Restored** for reader 5 in `test_changes.py` |
+| A released date in a later order | Weaker. **Restored** for a feature; an expected failure for other columns, whose order was not stored |
+| A job's exact float32 digits | **Weaker**: an unmatched value is a warning if another value matches, where reader 4 refused it |
+| A key beside a released exclusion | **Weaker**: it is excluded with a warning, as the compatibility page says |
+| Integer seed 19 of `test_random_histories.py` | **Restored**, with reader 5 in its first week |
