@@ -66,7 +66,8 @@ panel or only the excluded rows. It called `prepare` in one process. The rules w
 All 91 refusals are of a new series that starts at 1 or reuses earlier numbers. `MG7` beside `7` cannot be told from the problem above.
 Most of the 235 keep a shape of the column, or change one or two rows. 30 changed weeks and 6 ordinary ones became worse, half of them with 12 addresses.
 Refusing a new padded width would find a check digit after `LN-0012`, but also refuse new records with another padding, so it was not built.
-The cost of the second shape for each key was not measured.
+Another seed, which changes the excluded keys and the sampled cases, gave 169 of 2,469 and 93 of 1,408.
+The profile of a padded code now takes 250 to 267 ns, and took 171 to 205 (three alternating runs on 65,536 keys), beyond the table below.
 
 ## Other decisions
 

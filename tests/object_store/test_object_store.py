@@ -51,6 +51,7 @@ from tests.support.commands import (
     wait_for_progress,
     wait_for_status,
 )
+from tests.support.ingest.weekly_keys import build_key_table
 from tests.support.s3_server import BUCKET, S3Server, requires_s3
 from tests.support.tables import assert_batches_equal, build_loan_columns
 from tests.support.waiting import wait_until
@@ -568,3 +569,16 @@ def test_validated_run_resumes_during_an_outage(server, directory, tmp_path):
     run_command(*command, "--until-step", 40)
     events = map(json.loads, read_event_log(run_directory / "coordinator").splitlines())
     assert [event["step"] for event in events if event["event"] == "validation"][-1] == 40
+
+
+@requires_s3
+def test_key_file_of_a_released_dataset_accounts_for_its_exclusions(server, tmp_path):
+    keys, url = range(4100, 4600), f"s3://{BUCKET}/released"
+    pq.write_table(build_key_table(keys), source := tmp_path / "loans.parquet")
+    arguments = "--label", "default", "--key", "id", "--exclude-value", "id=4107"
+    run_json_command("prepare", source, *arguments, "--reader-version", 4, "--output", url)
+    options = api.PrepareOptions(label="default", preprocessing=parse_path(url))
+    result = api.prepare(build_key_table(keys[8:]), tmp_path / "deleted", label=options)
+    assert result.manifest.included_count == len(keys[8:])
+    with pytest.raises(InputError, match="--allow-unmatched id"):
+        api.prepare(build_key_table([f"LN{x}" for x in keys]), tmp_path / "changed", label=options)
