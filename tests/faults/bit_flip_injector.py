@@ -9,6 +9,7 @@ The variable BIT_FLIP_MACHINE selects another machine, for a `worker` of a real 
 import functools
 import os
 import random
+import runpy
 import sys
 import threading
 import time
@@ -127,10 +128,8 @@ def run_product(directory):
 
 
 def run_launcher(directory):
-    from exactring.cluster.launch.launcher_process import main
-
     install_injector(Path(directory))
-    main()
+    runpy.run_module("exactring.cluster.launch.launcher_process", run_name="__main__")
 
 
 if __name__ == "__main__":

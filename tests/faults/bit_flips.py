@@ -28,6 +28,7 @@ import numpy as np
 from tests.faults.bit_flip_injector import FAULTY_MACHINE
 from tests.faults.disks import read_event_log
 from tests.faults.processes import PRODUCT, run_command
+from tests.faults.scenario import override_options
 from tests.faults.workloads import Workload
 
 WORKLOAD = Workload(
@@ -91,7 +92,8 @@ class InjectedRun:
         self._directory, self._expected_hashes, self._step = directory, expected_hashes, 0
         self.last_answer = None
         command = [sys.executable, "-m", "tests.faults.bit_flip_injector", directory, "train"]
-        command += [job_path, "--run-dir", directory / "run", *TRAIN_OPTIONS, *options]
+        command += [job_path, "--run-dir", directory / "run", *TRAIN_OPTIONS]
+        command = override_options(command, options)
         with (directory / "train.log").open("wb") as log:
             self._process = subprocess.Popen(
                 list(map(str, command)), stdout=log, stderr=log, start_new_session=True
