@@ -93,6 +93,7 @@ def test_a_bundle_without_a_reader_version_rebuilds_its_misread_dataset(tmp_path
     expected = api.prepare(source, tmp_path / "dataset", label="default", dialect=dialect)
     lineage = json.loads((path := tmp_path / "dataset" / "lineage.json").read_text())
     path.write_text(json.dumps(lineage | {"dialect": {"separator": None}}))
+    (tmp_path / "dataset" / "checksums.json").unlink()  # that release wrote none
     (tmp_path / "job.toml").write_text(JOB)
     bundle = train_and_export(tmp_path / "job.toml", tmp_path).bundle
     assert rebuild_dataset(bundle, source, tmp_path / "rebuilt").manifest == expected.manifest

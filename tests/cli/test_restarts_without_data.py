@@ -32,7 +32,9 @@ main()
 """
 
 
-@pytest.mark.parametrize("name", ["vocabulary-0.txt", "notation.json", "distributions.json"])
+@pytest.mark.parametrize(
+    "name", ["vocabulary-0.txt", "schema.json", "distributions.json", "checksums.json"]
+)
 def test_an_outage_of_a_preprocessing_file_is_no_usage_error(tmp_path, monkeypatch, name):
     job = write_dataset_job(tmp_path, 0)
     monkeypatch.setattr(commands, "COMMAND", [sys.executable, "-c", FAILING_READ_PROGRAM, name])

@@ -11,7 +11,7 @@ from exactring.cluster.run_reader import DirectoryReader
 from exactring.errors import CorruptionError
 from exactring.storage.checkpoints.chunk_file import ChunkState
 from exactring.storage.checkpoints.manifest import hash_chunk_state
-from exactring.storage.commit_record import Retention
+from exactring.storage.commit_record import EMPTY_HASH, Retention
 from tests.support.cluster.damaged_histories import fail_reads
 from tests.support.jobs import build_job
 from tests.support.ledgers import build_ledger
@@ -100,10 +100,11 @@ def test_machine_with_an_unreadable_file_keeps_its_vote(tmp_path, monkeypatch, p
 @pytest.mark.parametrize("pattern", ["ledger-*", "job-*", "state.json"])
 def test_reader_uses_another_copy_or_reports_the_error(tmp_path, monkeypatch, pattern):
     directories = tmp_path / "coordinator", tmp_path / "machines" / "machine-0"
+    history = replace(SECOND, record=replace(SECOND.record, lineage_hash=EMPTY_HASH))
     for directory in directories:
-        create_store(directory, SECOND)
+        create_store(directory, history)
     fail_reads(monkeypatch, directories[0], pattern)
-    assert DirectoryReader(tmp_path).read_history() == SECOND
+    assert DirectoryReader(tmp_path).read_history() == history
     fail_reads(monkeypatch, directories[1], pattern)
     with pytest.raises(OSError, match="Input/output"):
         DirectoryReader(tmp_path).read_history()

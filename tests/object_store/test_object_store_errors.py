@@ -322,8 +322,8 @@ def test_the_ca_bundle_variable_is_used(server, monkeypatch, tmp_path):
 @pytest.mark.parametrize("fault", [(500, "InternalError"), (503, "SlowDown")])
 def test_every_request_gets_all_its_attempts(server, monkeypatch, fault):
     monkeypatch.setattr("botocore.retries.standard.ExponentialBackoff.delay_amount", lambda *_: 0)
-    server.write_object("retried", b"content")
-    version = operations.read_version(operations.ObjectName(BUCKET, "retried"))
+    server.write_object("attempts", b"content")
+    version = operations.read_version(operations.ObjectName(BUCKET, "attempts"))
     server.reset_faults()
     server.inject_fault = lambda item: (
         fault if server.requests.count(item) % MAX_ATTEMPT_COUNT else None
@@ -333,4 +333,4 @@ def test_every_request_gets_all_its_attempts(server, monkeypatch, fault):
     server.inject_fault = lambda _: fault
     with pytest.raises(StoreUnavailableError):
         operations.read_range(version, 0, 7)
-    assert [item.key for item in server.requests].count("retried") == MAX_ATTEMPT_COUNT
+    assert [item.key for item in server.requests].count("attempts") == MAX_ATTEMPT_COUNT

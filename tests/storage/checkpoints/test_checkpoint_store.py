@@ -5,7 +5,7 @@ from pathlib import Path
 
 import pytest
 
-from exactring.cluster.launch import machine_programs as supervisor
+from exactring.cluster.launch import machine_programs
 from exactring.cluster.settings import WorkerSettings
 from exactring.storage.checkpoints.chunk_file import ChunkState
 from exactring.storage.checkpoints.manifest import hash_chunk_state
@@ -105,8 +105,9 @@ def test_worker_deletes_the_unfinished_files_of_dead_writers_only(tmp_path):
         assert len(list(store.directory.glob("*/.*"))) == 2
         settings = WorkerSettings(coordinator_urls=(), data_directory=tmp_path, machine="m")
         with pytest.MonkeyPatch.context() as monkeypatch:
-            monkeypatch.setattr(supervisor, "configure_logging", lambda _: None)
-            supervisor.run_named_worker(lambda _: 0, settings, print)
+            monkeypatch.setattr(machine_programs, "configure_logging", lambda _: None)
+            monkeypatch.setattr("exactring.cluster.worker.process.run_worker", lambda *_: 0)
+            machine_programs.run_worker(settings, None)
         yield ChunkState(*KEYS[0], STATES[0])
 
     store.write_chunks(5, start_worker_during_write())
