@@ -81,6 +81,19 @@ def flip_memory_bits(cluster, generator, machine):
         time.sleep(0.1)
 
 
+def retire_missing_voters(cluster, destroyed_machines):
+    """With an old store, the leader publishes no step until the destroyed voters are retired."""
+    status = cluster.wait_for_status(
+        lambda status: set() < set(status["missing_machines"]) <= set(destroyed_machines),
+        state="paused",
+        step=None,
+    )
+    assert "Every voter is needed" in status["reason"]
+    cluster.assert_no_progress()
+    cluster.wait_for_status(state="paused", step=None, missing_machines=status["missing_machines"])
+    cluster.run_product("retire", cluster.urls, *status["missing_machines"])
+
+
 def resume_from_backup(cluster, backup):
     """Destroy every host, and train on three new machines."""
     cluster.wait_for_status(lambda status: status["backup_step"])
@@ -135,13 +148,20 @@ def test_three_zones_through_every_fault_and_a_total_loss(create_scenario, numer
         cluster.wait_for_progress()
         hold_fault(cluster, generator, faults.pause_hosts, "coordinator-0", "machine-1")
     cluster.wait_for_all_machines()
+    zone_machines = list_running_machines(cluster, "b")
+    cluster.kill_hosts("coordinator-0", *zone_machines)
+    cluster.start_hosts("coordinator-0")
+    cluster.wait_for_progress()  # with an intact store, the loss of a zone needs no `retire`
+    cluster.start_hosts(*zone_machines)
+    cluster.wait_for_all_machines()
     with faults.power_off_hosts(cluster, *cluster.machines):
         cluster.audit_machines()
     cluster.wait_for_all_machines()
     with faults.crash_hosts(cluster, "coordinator-0"):
         faults.restore_disk(cluster, "coordinator-0")
-        destroy_hosts(cluster, *list_running_machines(cluster, "b"))
+        destroy_hosts(cluster, *zone_machines)
         time.sleep(FAILURE_TIMEOUT_S)
+    retire_missing_voters(cluster, zone_machines)
     cluster.wait_for_progress()
     add_machines(cluster, 3)
     flip_memory_bits(cluster, generator, "machine-2")

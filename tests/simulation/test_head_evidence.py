@@ -144,6 +144,24 @@ def test_only_a_leader_without_a_store_needs_the_retirement_of_one_lost_voter(is
     run_until_step(world, STEP_COUNT)
 
 
+@pytest.mark.parametrize("is_store_old", [False, True])
+def test_only_a_leader_with_an_old_store_needs_the_retirement_of_a_lost_zone(is_store_old):
+    world = create_world(9, STEP_COUNT, zones="abc")
+    run_until_step(world, 20)
+    store = copy_store(world)
+    run_until_step(world, 60)
+    zone_names = sorted(name for name, zone in world.zones.items() if zone == "b")
+    lost_voters = [name for name in list_voters(world) if name in zone_names]
+    destroy_machines(world, zone_names)
+    restore_store(world, store if is_store_old else copy_store(world))
+    run_for(world, 20)
+    assert (read_saved_step(world) is None) == is_store_old
+    if is_store_old:
+        assert get_leader(world).get_status(False).missing_machines == tuple(lost_voters)
+        assert world.coordinators["coordinator-0"].retire_machines(lost_voters)
+    run_until_step(world, STEP_COUNT)
+
+
 def test_store_that_is_older_than_a_voter_does_not_vouch_for_an_old_disk():
     world = create_small_world(3)
     run_until_step(world, 5)
