@@ -295,6 +295,18 @@ The independent test of the cluster record, which wrote neither, compared the re
 | `test_copy_of_a_received_vote_counts_as_restored`, deleted with the second vote protocol | **Weaker**: it had no successor, and an adoption [ignored that marker](bugs/new-adoption-trusts-another-run.md). **Restored** in `test_run_adoption.py`. |
 | The other tests of vote transfers | Their code is deleted. The model of two runs that replaces them has no `retire`, zones or disk faults. |
 
+## The independent tests' own changes
+
+A review that wrote none of them read the listed changes, and the other removed test lines from b1f3fdfd to 3e2986dc. Those that the table omits are as strict or stricter.
+
+| Test | Verdict |
+|---|---|
+| `test_three_voters_have_the_lists_of_keys_…`, replaced by `simulation/test_key_lists.py` | **Weaker** by design: a record waits for two copies, not three, and 20 random sets of holders became five histories. Stricter in checking two failure domains at each publication. Exactly three holders are still required afterwards |
+| `test_wheel_runs_both_guides_…` | Stricter: two weeks, the package hash and two replays. The wheel now uses TLS only in `replay`; other tests run `train --credentials` from the checkout |
+| The cutoff in `test_blob_store.py` | As strict |
+| `test_a_command_whose_parts_were_deleted_…[same]`, not listed | As strict: the command now succeeds, and its successor requires the committed parts and all rows |
+| `test_converted_exclusion_is_accounted_for_or_refused`, not listed | Stricter for changed keys, which a bundle must refuse too. **Weaker** for absent keys: only a bundle must refuse them, and no longer the dataset. That is intended, since it refused ordinary deletions; `test_changes.py` has both outcomes |
+
 ## Typed keys and accounted exclusions
 
 Of the 196 test functions of d4ffc713 about keys and exclusions, all remain by name, except three former expected failures that now require a refusal.

@@ -13,4 +13,4 @@
 **Cost.** Both vocabularies of each column are read once more; not measured. No hash changes.
 
 **Still open.** A new key like `Not given` for the missing values gets at most the warning. Counting new keys as a fill value was tried and undone:
-the independent test of that fix showed it refusing a new quarter, and new servicers beside excluded missing values. Those cases of the first test are expected to fail.
+the independent test of that fix showed it refusing a new quarter, and new servicers beside excluded missing values. [Exact counts](estimated-key-counts.md) later refused `Not given`. A real new category with the same counts is refused too, which is a known issue.

@@ -37,3 +37,13 @@ So a gain is not established, and disks still run full for a moment. One known c
 
 The independent test of the cluster record looked for a lasting pause, and found none. Its six machines had disks of about 170 MiB, shrunk at step 640 of 900 to 3% and to 0.3% of free space.
 The two jobs finished within 40 s, one with a quarantined machine. That does not explain the ten timeouts, whose script it did not have.
+
+## The expected failure
+
+The review of the open bugs first guessed the non-voter's late report, and could not reproduce it in the simulator. With room for 20 saves and about four archives a second,
+deletions came in time for voters and non-voters in 8 of 8 runs. The leader probes every disk after each round of copies, and those rounds were short.
+
+It takes a slow round. With copies delayed by 0, 2, 5 and 8 s, the disk became full in 0, 0, 1 and 2 of 2 runs.
+`test_surplus_copies_are_deleted_before_a_shrunk_disk_is_full` has the first and the last.
+Temporary patches showed two causes. Letting `Repair.delete_surplus` run during a round kept a voter's disk from filling. A non-voter also needed a probe every second, which alone helped neither.
+Whether they caused the real runs' pauses is unknown.

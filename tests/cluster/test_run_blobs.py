@@ -7,6 +7,7 @@ import subprocess
 import sys
 import time
 from contextlib import ExitStack
+from unittest import mock
 
 import pytest
 from msgspec.structs import replace
@@ -15,11 +16,12 @@ from exactring import api
 from exactring.audit.run_settings import load_job_or_bundle
 from exactring.audit.verify import verify_bundle
 from exactring.cluster.machine.handover.sender import CopySender
+from exactring.cluster.machine.leave import Leave, compute_handover_timeout_s
 from exactring.cluster.run_reader import open_run
 from exactring.errors import InputError, MismatchError
 from exactring.saved_state.checksums import write_checksums
 from exactring.storage.backups.store import MANIFEST_TIMEOUT_S, BackupStore
-from exactring.storage.blob_store import PART_BYTES
+from exactring.storage.blob_store import PART_BYTES, BlobStore
 from exactring.storage.commit_record import hash_content
 from exactring.storage.directories.history import HistoryStore
 from exactring.storage.directories.run_directory import read_cluster_info
@@ -100,6 +102,27 @@ def test_handover_prefers_the_machines_that_have_the_list(create_directories):
     sender = CopySender(leaver.path, None)
     assert sender.confirm_copies([other.peer for other in others], TIMEOUT_S).is_complete
     assert not any(path.exists() for path in paths)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only chunks count as progress")
+def test_each_part_of_a_key_list_restarts_the_handover_timeout(create_directories, monkeypatch):
+    leaver, *others = create_directories([None] * 3)
+    _, list_hash = store_history_with_list(HistoryStore(leaver.path))
+    leave, now_s, read_part = Leave(0), 0, BlobStore.read_part
+    part_duration_s = compute_handover_timeout_s(TIMEOUT_S) / 2.5
+
+    def read_part_slowly(store, blob_hash, part_index):
+        nonlocal now_s
+        now_s += part_duration_s * (blob_hash == list_hash)
+        assert now_s < leave.compute_deadline_s(TIMEOUT_S), f"timeout at part {part_index}"
+        return read_part(store, blob_hash, part_index)
+
+    def record_progress(report):
+        leave.record_progress(report.confirmed_count, now_s)
+
+    monkeypatch.setattr(BlobStore, "read_part", read_part_slowly)
+    sender = CopySender(leaver.path, None, mock.Mock(send_report=record_progress))
+    assert sender.confirm_copies([other.peer for other in others], TIMEOUT_S).is_complete
 
 
 def test_handover_copies_the_blobs_and_replaces_a_damaged_one(create_directories):

@@ -63,6 +63,7 @@ def test_prepare_refuses_a_filled_category(trained, key_counts, filters):
     ("key_counts", "options"),
     [
         (FILLED, {"allow_unknown": ["servicer"]}),
+        (WEEK_2 | {None: 0, "BIRCH": 700}, {"allow_unknown": ["servicer"]}),
         (WEEK_2 | {"NEW": 1000}, {}),
         (WEEK_2 | {None: 0}, {}),
         (WEEK_2 | {None: 0, "FY21-Q4": 1000}, {}),
@@ -72,6 +73,13 @@ def test_prepare_refuses_a_filled_category(trained, key_counts, filters):
 )
 def test_prepare_accepts_other_changes(trained, key_counts, options):
     prepare_week(trained, key_counts, **options)
+
+
+@pytest.mark.xfail(strict=True, raises=InputError, reason="its counts equal those of a fill value")
+def test_prepare_accepts_a_new_category_in_a_week_without_missing_values(preparer):
+    preparer.prepare_inputs(build_rows(WEEK_2))
+    key_counts = WEEK_2 | {None: 0, "BIRCH": 700}
+    assert prepare_week(preparer, key_counts).manifest.record_count == sum(key_counts.values())
 
 
 def test_prepare_accepts_a_growing_key_beside_excluded_missing_values(preparer):

@@ -187,6 +187,23 @@ def test_list_that_ends_in_zero_is_its_own_category_in_every_format(preparer, ra
     assert len(set(preparer.read_records().categories[:, 0])) == 3
 
 
+MERGED_IN_CSV = pytest.mark.xfail(strict=True, raises=AssertionError, reason="only CSV merges 2,0")
+
+
+@pytest.mark.parametrize("decimal_mark", [".", pytest.param(None, marks=MERGED_IN_CSV)])
+@pytest.mark.parametrize("rates", [["21", "22"], ["1.125", "2.375"]])
+def test_zero_fraction_beside_ambiguous_floats_ignores_the_format(preparer, rates, decimal_mark):
+    columns = {"rate": rates * 3, "id": ["2", "2,0", "A"] * 2, "default": [0, 1] * 3}
+    table = pa.table(columns | {"rate": [*map(float, columns["rate"])]})
+    csv_result, typed_result = (
+        preparer.prepare_inputs(
+            inputs, categorical=["id"], dialect=Dialect(decimal_mark=decimal_mark)
+        )
+        for inputs in (preparer.write_file(format_csv(columns)), table)
+    )
+    assert csv_result.dataset_hash == typed_result.dataset_hash
+
+
 def test_new_list_that_ends_in_zero_is_not_a_known_integer(preparer):
     select_rows(preparer, ["2", "1,2", "1,2,3"] * 2, categorical=["id"])
     assert encode_first_row(preparer, "2,0") == OTHER_CATEGORY

@@ -48,17 +48,30 @@ def test_evaluate_suggests_only_its_own_options(loan_run, tmp_path, name, cell):
 
 
 KILLED_PROGRAM = """
-import os, signal, sys
+import os, shutil, signal, sys
 from pathlib import Path
 from exactring import api
 from exactring.scoring import prediction_files
-prediction_files._match_types = lambda *_: os.kill(os.getpid(), signal.SIGKILL)
+{} = lambda *_: os.kill(os.getpid(), signal.SIGKILL)
 bundle, source, output = map(Path, sys.argv[1:])
 prediction_files.write_predictions(api.load_model(bundle), [source], output)
 """
 
 
-def test_killed_predict_leaves_no_file(loan_run, holdout, tmp_path):
-    command = [sys.executable, "-c", KILLED_PROGRAM, loan_run.bundle, holdout, tmp_path / "a.csv"]
+@pytest.mark.parametrize(
+    "function_name",
+    [
+        "prediction_files._match_types",
+        pytest.param(
+            "shutil.copyfileobj",
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="the final copy writes a named file"
+            ),
+        ),
+    ],
+)
+def test_killed_predict_leaves_no_file(loan_run, holdout, tmp_path, function_name):
+    program = KILLED_PROGRAM.format(function_name)
+    command = [sys.executable, "-c", program, loan_run.bundle, holdout, tmp_path / "a.csv"]
     assert subprocess.run(command).returncode == -signal.SIGKILL
     assert not list(tmp_path.iterdir())

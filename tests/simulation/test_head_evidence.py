@@ -253,3 +253,21 @@ def test_step_does_not_move_back_without_any_evidence(case):
         restore_store(world, store)
     is_empty = case == "empty_machines"
     check_leader_waits(world, [world.add_machine() for _ in names] if is_empty else names)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no disk knows of the retirement")
+def test_step_does_not_move_back_when_all_retired_voters_return_to_an_empty_store():
+    world = create_small_world(8)
+    run_until_step(world, 20)
+    kill_machines(world, retired_names := list_voters(world))
+    for _ in retired_names:
+        world.add_machine()
+    run_for(world, 3)
+    retire_machines(world, retired_names)
+    run_until_step(world, 60)
+    expected_step = read_saved_step(world)
+    kill_machines(world, world.workers)
+    restart_coordinator(world, is_store_lost=True)
+    start_machines(world, retired_names)
+    run_for(world, 20)
+    assert (step := read_saved_step(world)) is None or step >= expected_step

@@ -102,6 +102,12 @@ class DiskCapacity:
         assert byte_count >= 0, f"the disk of {name} is full"
         return byte_count
 
+    def limit_free_space(self, name, save_count):
+        """Leave room for save_count more saves, as if another program had filled the disk."""
+        (worker,) = self._world.workers[name]
+        save_byte_count = sum(self._sizes[chunk] for chunk in worker.list_held_chunks())
+        self._byte_counts[name] = self._count_used_bytes(name) + save_count * save_byte_count
+
     def __contains__(self, name):
         return name in self._byte_counts
 
@@ -305,3 +311,21 @@ def test_one_round_frees_space_on_every_disk(monkeypatch):
     restart_coordinator(world)  # it probes all disks at once
     run_until_step(world, 160)
     assert hosts == set(world.disks)  # although none has answered
+
+
+BLOCKED_DELETION = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="probes and deletions wait for a round of copies"
+)
+
+
+@pytest.mark.parametrize("copy_delay_s", [0, pytest.param(8, marks=BLOCKED_DELETION)])
+def test_surplus_copies_are_deleted_before_a_shrunk_disk_is_full(copy_delay_s):
+    world = create_world(6, 10_000, zones="abc", archive_interval=2, timeout_s=5.0)
+    capacity = DiskCapacity(world, 100_000)
+    run_until_step(world, 80)
+    world.copy_delays_s |= dict.fromkeys(world.disks, copy_delay_s)
+    run_until_step(world, 84)
+    capacity.limit_free_space(name := min(world.disks), 20)
+    for step in range(85, 140):
+        run_until_step(world, step)
+        assert capacity.get(name) > 0, f"the disk of {name} is full"
