@@ -297,12 +297,13 @@ The independent test of the cluster record, which wrote neither, compared the re
 
 ## The independent tests' own changes
 
-A review that wrote none of them read the listed changes, and the other removed test lines from b1f3fdfd to 3e2986dc. Those that the table omits are as strict or stricter.
+A review that wrote none of them read the listed changes, and the other removed test lines from b1f3fdfd to 05f8209c. Those that the table omits are as strict or stricter.
 
 | Test | Verdict |
 |---|---|
 | `test_three_voters_have_the_lists_of_keys_…`, replaced by `simulation/test_key_lists.py` | **Weaker** by design: a record waits for two copies, not three, and 20 random sets of holders became five histories. Stricter in checking two failure domains at each publication. Exactly three holders are still required afterwards |
 | `test_wheel_runs_both_guides_…` | Stricter: two weeks, the package hash and two replays. The wheel now uses TLS only in `replay`; other tests run `train --credentials` from the checkout |
+| `test_three_zones_through_every_fault_and_a_total_loss` | **Weaker** in liveness, by design: the loss of a zone with a restored store [needs `retire`](bugs/new-lost-zone-with-an-old-store.md). It requires the exact pause, and the old progress with an intact store. Seeds, timeouts and the check of the promises are unchanged |
 | The cutoff in `test_blob_store.py` | As strict |
 | `test_a_command_whose_parts_were_deleted_…[same]`, not listed | As strict: the command now succeeds, and its successor requires the committed parts and all rows |
 | `test_converted_exclusion_is_accounted_for_or_refused`, not listed | Stricter for changed keys, which a bundle must refuse too. **Weaker** for absent keys: only a bundle must refuse them, and no longer the dataset. That is intended, since it refused ordinary deletions; `test_changes.py` has both outcomes |
