@@ -7,6 +7,7 @@ import zlib
 
 import pytest
 
+from exactring.datasets.manifest import read_manifest
 from exactring.errors import InputError
 from exactring.ingest.options import Dialect
 from tests.support.exclusions import write_bundle_preprocessing
@@ -166,3 +167,11 @@ def test_released_bundle_refuses_changed_keys_beside_a_match(preparer, keys, cha
     prepare_week(preparer, [keys], keys[0], dialect=Dialect(reader_version=3))
     with pytest.raises(InputError):
         prepare_week(preparer, [changed], preprocessing=write_bundle_preprocessing(preparer.output))
+
+
+@pytest.mark.xfail(strict=True, raises=InputError, reason="MG7 looks like 7 with a new prefix")
+def test_new_series_that_reuses_an_excluded_number_is_accepted(preparer):
+    keys = format_keys("{}", 1, 601)
+    prepare_week(preparer, [keys], "7")
+    prepare_week(preparer, [keys, format_keys("MG{}", 1, 101)])
+    assert read_manifest(preparer.output).included_count == 699
