@@ -7,6 +7,7 @@ import time
 import psutil
 import pytest
 
+from exactring.cluster.machine.handover.leaderless_handover import has_vote
 from exactring.cluster.machine.leave import HANDOVER_TIMEOUT_S
 from exactring.cluster.machine.peer_registry import read_peers
 from exactring.storage.directories.history import HistoryStore
@@ -142,6 +143,7 @@ def test_shutdown_after_a_recomputation_of_a_stopped_job_does_not_wait(tmp_path,
         wait_until(
             lambda: all(len(read_peers(tmp_path / n).machines) == 2 for n in "abc"), TIMEOUT_S
         )
+        wait_until(lambda: has_vote(tmp_path / "c"), TIMEOUT_S)  # with an empty disk, it exits 0
         terminate_machines([coordinator], 0)
     started_at_s = time.monotonic()
     terminate_machines(machines, 6)
