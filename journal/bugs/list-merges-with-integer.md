@@ -11,9 +11,11 @@ had three categories in CSV and two in Parquet, and two dataset hashes. Commit d
 | Always merge, as for `2.0` | It overrides a decimal point that the file shows |
 | Refuse a column with both `2` and `2,0` | It refuses ordinary lists in Parquet |
 
-Chosen: `2,0` stays as written if a cell like `1,2` of its column does, in this input or in training, or if the table has a typed fraction, whose CSV would show a point.
+Chosen: `2,0` stays as written if a cell like `1,2` of its column does, in this input or in training, or if a numeric feature has a value that is not whole.
 
-One difference remains. If `2,0` is the column's only shape with a comma, and the CSV text of the floats shows no point, as with `21` or `1.125`, then CSV merges it and Parquet does not.
+The first fix asked whether the table has a float or decimal *type*, assuming that its CSV would show a point. It need not: beside `21`, `1.125` or `1.500`, CSV merged `2,0`
+and Parquet did not. Testing each float's shortest text would fail too, because writers differ (`21` or `21.0`, `1.5` or `1.500`). So the rule now reads only the parsed values,
+which are equal in every format. The cost is that a point in whole numbers, as in `21.0`, no longer keeps `2,0` apart.
 
 A category `2.000` in a comma-separated or Parquet file still scores as a known `2` unless 2000 is known too. That is the documented reading of the same cell
 in a numeric column, and a refusal would hit every export of a decimal type with three digits.

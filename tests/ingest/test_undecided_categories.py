@@ -7,7 +7,7 @@ import pytest
 
 from exactring.datasets.manifest import OTHER_CATEGORY
 from exactring.errors import InputError
-from exactring.ingest.options import Dialect
+from exactring.ingest.options import ColumnFilter, Dialect
 from tests.support.ingest.exact_exclusions import format_table, select_rows
 from tests.support.tables import assert_batches_equal, format_csv
 
@@ -187,17 +187,20 @@ def test_list_that_ends_in_zero_is_its_own_category_in_every_format(preparer, ra
     assert len(set(preparer.read_records().categories[:, 0])) == 3
 
 
-MERGED_IN_CSV = pytest.mark.xfail(strict=True, raises=AssertionError, reason="only CSV merges 2,0")
-
-
-@pytest.mark.parametrize("decimal_mark", [".", pytest.param(None, marks=MERGED_IN_CSV)])
-@pytest.mark.parametrize("rates", [["21", "22"], ["1.125", "2.375"]])
-def test_zero_fraction_beside_ambiguous_floats_ignores_the_format(preparer, rates, decimal_mark):
+@pytest.mark.parametrize("decimal_mark", [".", None])
+@pytest.mark.parametrize("filters", [[], [ColumnFilter(column="id", values=("2",))]])
+@pytest.mark.parametrize(
+    "rates", [["21", "22"], ["21.0", "22.0"], ["1.125", "2.375"], ["1.500", "2.500"], ["1.5", "2"]]
+)
+def test_zero_fraction_beside_floats_ignores_the_format(preparer, rates, filters, decimal_mark):
     columns = {"rate": rates * 3, "id": ["2", "2,0", "A"] * 2, "default": [0, 1] * 3}
     table = pa.table(columns | {"rate": [*map(float, columns["rate"])]})
     csv_result, typed_result = (
         preparer.prepare_inputs(
-            inputs, categorical=["id"], dialect=Dialect(decimal_mark=decimal_mark)
+            inputs,
+            categorical=["id"],
+            excluded_filters=filters,
+            dialect=Dialect(decimal_mark=decimal_mark),
         )
         for inputs in (preparer.write_file(format_csv(columns)), table)
     )

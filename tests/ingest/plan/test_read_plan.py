@@ -204,7 +204,6 @@ def test_heading_at_the_start_of_a_block_or_byte_range_is_skipped(preparer, blan
     assert actual == expected
 
 
-@pytest.mark.xfail(strict=True, raises=InputError, reason="with its own mark, the row is included")
 def test_other_mark_in_a_row_that_only_the_decimal_comma_excludes(preparer):
     lines = "".join(f"{6 + row}.123;{row},5;{row % 2}\n" for row in range(40))
     filters = [ColumnFilter(column="amount", minimum="2000", maximum="5000")]
@@ -213,5 +212,22 @@ def test_other_mark_in_a_row_that_only_the_decimal_comma_excludes(preparer):
             f"amount;rate;default\n3.500;{rate};0\n{lines}", excluded_filters=filters
         )
         for rate in ("1,5", "1.5")
+    )
+    assert actual.dataset_hash == expected.dataset_hash
+    with pytest.raises(InputError, match=r"line 2.*'1.5'"):  # the comma includes 5.500
+        preparer.prepare_text(
+            f"amount;rate;default\n5.500;1.5;0\n{lines}",
+            excluded_filters=[ColumnFilter(column="amount", minimum="2", maximum="6")],
+        )
+
+
+def test_other_date_order_in_a_row_that_only_day_first_excludes(preparer):
+    lines = "".join(f"01/01/{2000 + x},{13 + x}/01/2020,{x % 2}\n" for x in range(16))
+    filters = [ColumnFilter(column="opened", minimum="2020-04-01", maximum="2020-04-30")]
+    expected, actual = (
+        preparer.prepare_text(
+            f"opened,due,default\n03/04/2020,{due},0\n{lines}", excluded_filters=filters
+        )
+        for due in ("31/01/2020", "01/31/2020")
     )
     assert actual.dataset_hash == expected.dataset_hash

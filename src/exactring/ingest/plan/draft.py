@@ -83,7 +83,6 @@ def draft_plan(
         spellings=first.spellings,
         roles=roles,
         text_typed_names=frozenset().union(*(item.text_typed_names for item in layouts.values())),
-        has_typed_fractions=any(item.has_typed_fractions for item in layouts.values()),
     )
     return guess_notations(assign_kinds(plan, sample_columns(plan, None, engine)), None)
 

@@ -4,7 +4,7 @@ from collections.abc import Sequence
 from dataclasses import replace
 
 import numpy as np
-from msgspec import Struct, field
+from msgspec import Struct, field, structs
 
 from exactring.ingest.features import Features
 from exactring.ingest.fit.checks.kind_checks import UncertainKindError, check_for_codes
@@ -53,7 +53,10 @@ def gather_evidence(plan: ReadPlan, chunk: Chunk, features: Features | None) -> 
         row_count=row_count,
         excluded_count=row_count - chunk.row_count,
         excluded_index_sum=excluded_index_sum % INDEX_SUM_MODULUS,
-        notation=gather_notation_evidence(plan, chunk),
+        notation=structs.replace(
+            gather_notation_evidence(plan, chunk),
+            has_fractions=features is not None and _has_fractions(plan, features),
+        ),
         excluded_notation=excluded_notation,
         has_invalid_cells=features is None,
         code_names=frozenset(_list_code_names(plan, chunk, features)),
@@ -85,6 +88,12 @@ def merge_evidence(earlier: ReadEvidence, later: ReadEvidence) -> ReadEvidence:
         has_summaries=earlier.has_summaries or later.has_summaries,
         summary_state=later.summary_state or earlier.summary_state,
     )
+
+
+def _has_fractions(plan: ReadPlan, features: Features) -> bool:
+    kinds = (kind for kind in plan.feature_kinds.values() if kind != "text")
+    columns = (x for kind, x in zip(kinds, features.values, strict=True) if kind == "number")
+    return any((np.floor(values) < values).any() for values in columns)
 
 
 def _list_code_names(plan: ReadPlan, chunk: Chunk, features: Features | None) -> Sequence[str]:

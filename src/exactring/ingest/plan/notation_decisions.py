@@ -34,6 +34,7 @@ class NotationDecider:
         self._column_choices = defaultdict[str, set[str]](set)  # the decimal marks of each column
         self._order_sets: set[frozenset[tuple[str, str]]] = set()  # the date_orders of each source
         self._text_shapes: set[tuple[str, str]] = set()  # of all sources
+        self._has_fractions = False
         # By column name and shape: the first source that has them and shows a mark, and that mark
         self._first_marks: dict[tuple[str, str], tuple[int, str]] = {}
 
@@ -44,6 +45,7 @@ class NotationDecider:
         for name, choice in evidence.decimal_marks.items():
             self._column_choices[name].add(choice)
         self._text_shapes |= added.text_shapes
+        self._has_fractions |= added.has_fractions
         self._order_sets.add(frozenset(evidence.date_orders.items()))
         if mark := evidence.decimal_mark:
             self._shown_marks.add((mark, self._plan.separators.get(source_index)))
@@ -62,7 +64,9 @@ class NotationDecider:
             flags = 0 if is_unambiguous else cells.number_shapes.get(name, 0)
             if mark is None or flags & AMBIGUOUS_SHAPES[mark]:
                 names.add(name)
-        for name, shape in () if given_mark or evidence.decimal_mark else cells.text_shapes:
+        for name, shape in () if given_mark else cells.text_shapes:
+            if evidence.decimal_mark and not self._is_decided_by_values(name, shape):
+                continue
             if name not in self._column_marks and shape not in stored.text_marks.get(name, {}):
                 names.add(name)
         return names | (cells.ordered_names - evidence.date_orders.keys())
@@ -123,22 +127,22 @@ class NotationDecider:
                 and do_sources_agree
             ):
                 mark = get_only_choice(self._column_choices[name]) or mark
-            if shape == ZERO_FRACTION_SHAPE and self._has_literal_commas(name):
-                mark = "."
+            if self._is_decided_by_values(name, shape):
+                mark = "." if self._has_literal_commas(name) else ","
             if mark and not plan.dialect.decimal_mark:
                 text_marks[name][shape] = mark
         return dict(text_marks)
 
-    def _has_literal_commas(self, name: str) -> bool:
-        """Return whether the category 2,0 stays as written although no text shows a mark.
+    def _is_decided_by_values(self, name: str, shape: str) -> bool:
+        """A point does not decide the category 2,0, because the float 21 may be 21 or 21.0."""
+        is_category = self._plan.feature_kinds.get(name) == "text"
+        return is_category and shape == ZERO_FRACTION_SHAPE and "," not in self._list_marks()
 
-        It does beside 1,2, which stays too, and beside typed fractions, whose CSV shows a point.
-        """
-        if self._plan.feature_kinds.get(name) != "text" or any(self._list_marks()):
-            return False
+    def _has_literal_commas(self, name: str) -> bool:
+        """Return whether the category 2,0 stays as written: beside 1,2, or beside a fraction."""
         if stored_mark := self._stored.text_marks.get(name, {}).get(FRACTION_SHAPE):
             return stored_mark == "."
-        return self._plan.has_typed_fractions or (name, FRACTION_SHAPE) in self._text_shapes
+        return self._has_fractions or (name, FRACTION_SHAPE) in self._text_shapes
 
     def _list_assumed(
         self, evidence: NotationEvidence, reader: PlannedNotation

@@ -59,6 +59,7 @@ class NotationEvidence(Struct, frozen=True, kw_only=True, omit_defaults=True):
     text_shapes: frozenset[tuple[str, str]] = frozenset()  # column name and shape of key_shapes.py
     date_orders: dict[str, str] = field(default_factory=dict)
     ordered_names: frozenset[str] = frozenset()  # the columns with a date that needs an order
+    has_fractions: bool = False  # among the parsed values of the number features, in any format
 
     def add_later(self, later: "NotationEvidence") -> "NotationEvidence":
         return NotationEvidence(
@@ -69,6 +70,7 @@ class NotationEvidence(Struct, frozen=True, kw_only=True, omit_defaults=True):
             text_shapes=self.text_shapes | later.text_shapes,
             date_orders=later.date_orders | self.date_orders,
             ordered_names=self.ordered_names | later.ordered_names,
+            has_fractions=self.has_fractions or later.has_fractions,
         )
 
 

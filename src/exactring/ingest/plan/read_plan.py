@@ -90,7 +90,6 @@ class ReadPlan(Struct, frozen=True, kw_only=True):
     separators: dict[int, str] = field(default_factory=dict)  # of the CSV files, by source index
     spellings: dict[str, str] = field(default_factory=dict)  # of the first file, by column name
     text_typed_names: frozenset[str] = frozenset()  # the columns that a source stores as text
-    has_typed_fractions: bool = False  # whether a source stores a read column as floats or decimals
 
     samples: dict[str, ColumnSample] = field(default_factory=dict)
     feature_kinds: dict[str, ColumnKind] = field(default_factory=dict)  # sorted by name

@@ -7,7 +7,7 @@ plan is a fixed point: the rows that it includes show the kinds and the notation
 import contextlib
 import functools
 from collections import defaultdict
-from collections.abc import Collection, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterator, Sequence
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -16,7 +16,6 @@ from exactring.engines.engine import Engine, map_chunks
 from exactring.engines.serialization import hash_value
 from exactring.engines.task_runner import TaskRunner
 from exactring.errors import InputError
-from exactring.ingest.dataset_output import is_io_error
 from exactring.ingest.plan.draft import guess_notations
 from exactring.ingest.plan.evidence import (
     INDEX_SUM_MODULUS,
@@ -33,8 +32,11 @@ from exactring.ingest.plan.notation_evidence import (
 from exactring.ingest.plan.read_plan import ReadPlan, Split
 from exactring.ingest.plan.sampling import sample_columns
 from exactring.ingest.plan.schema import build_schema
-from exactring.ingest.plan.selection_evidence import gather_selection_evidence
-from exactring.ingest.plan.split_reader import SelectRows, read_included_rows
+from exactring.ingest.plan.selection_evidence import (
+    gather_certain_evidence,
+    gather_selection_evidence,
+)
+from exactring.ingest.plan.split_reader import SelectRows, read_included_rows, skip_unreadable_lines
 from exactring.ingest.plan.splitting import assign_first_indices
 from exactring.ingest.plan.surveys import survey_columns
 from exactring.ingest.values.number_shapes import INTEGER, UNAMBIGUOUS_MARK
@@ -73,7 +75,7 @@ def resolve_plan(
     # A cell that failed in a wrong notation, or in a wrongly included row, contradicts no kind.
     if doubtful_names and _has_same_readings(plan, result):
         is_refused = any(item.has_invalid_cells for item in complete)
-        with _skip_unreadable_lines() if is_refused else contextlib.nullcontext():
+        with skip_unreadable_lines() if is_refused else contextlib.nullcontext():
             surveyed = survey_columns(revised, doubtful_names, select_rows, runner, spill_directory)
             revised = assign_kinds(revised, revised.samples | surveyed)
         result = _apply_evidence(plan, revised, complete, select_rows, runner.engine)
@@ -109,22 +111,12 @@ def _has_same_readings(old: ReadPlan, new: ReadPlan) -> bool:
     return all(old.get_split_reading(i) == new.get_split_reading(i) for i in range(len(old.splits)))
 
 
-@contextlib.contextmanager
-def _skip_unreadable_lines() -> Iterator[None]:
-    """A scan reports such a line, after the invalid cells above it."""
-    try:
-        yield
-    except InputError as error:
-        if is_io_error(error):
-            raise
-
-
 def _survey_split(plan: ReadPlan, index: int, select_rows: SelectRows | None) -> ReadEvidence:
     """Return the evidence of a split without parsing its cells, up to an unreadable line."""
     evidence = ReadEvidence(has_invalid_cells=True)
     names = list_evidence_names(plan) & plan.text_typed_names
     chunks = read_included_rows(plan, index, names, select_rows)
-    with _skip_unreadable_lines():
+    with skip_unreadable_lines():
         for item in map_chunks(lambda chunk: gather_evidence(plan, chunk, None), chunks):
             evidence = merge_evidence(evidence, item)
     return evidence
@@ -169,7 +161,18 @@ def _revise_notations(
     decider, by_source = NotationDecider(plan), defaultdict[int, ReadEvidence](ReadEvidence)
     for split, item in zip(plan.splits, evidence, strict=True):
         by_source[split.source_index] = merge_evidence(by_source[split.source_index], item)
-        decider.add_evidence(split.source_index, item.notation)
+
+    def add_evidence(gather: Callable[..., NotationEvidence], source_indices: set[int]) -> None:
+        indices = [i for i, x in enumerate(plan.splits) if x.source_index in source_indices]
+        results = engine.map_tasks(gather, [(plan, index, select_rows) for index in indices])
+        for index, result in zip(indices, results, strict=True):
+            decider.add_evidence(plan.splits[index].source_index, result)
+
+    # The first evidence prevails, and may be in a row that only its own notation includes.
+    refused_indices = {i for i, item in by_source.items() if _may_include_wrong_rows(plan, item)}
+    add_evidence(gather_certain_evidence, refused_indices)
+    for index, item in by_source.items():
+        decider.add_evidence(index, item.notation)
     total = functools.reduce(merge_evidence, by_source.values())
     notations = {
         index: replace(
@@ -184,24 +187,23 @@ def _revise_notations(
         for index, item in by_source.items()
         if decider.list_open_names(index, item.excluded_notation)
     }
-    splits = [
-        (i, x.source_index) for i, x in enumerate(plan.splits) if x.source_index in open_indices
-    ]
-    results = engine.map_tasks(
-        gather_selection_evidence, [(plan, i, select_rows) for i, _ in splits]
-    )
-    for (_, source_index), selecting in zip(splits, results, strict=True):
-        decider.add_evidence(source_index, selecting)
+    add_evidence(gather_selection_evidence, open_indices)
     plan = replace(
         plan,
         notations=notations,
         selection_notations={
-            index: decider.decide_notation(index) for index in notations if splits
+            index: decider.decide_notation(index) for index in notations if open_indices
         },
         currencies={name: items[0] for name, items in total.currencies.items() if len(items) > 1}
         | plan.currencies,
     )
     return replace(plan, schema=build_schema(plan, by_source))
+
+
+def _may_include_wrong_rows(plan: ReadPlan, source: ReadEvidence) -> bool:
+    cells = source.notation
+    names = {*cells.marked_names, *cells.ordered_names, *(name for name, _ in cells.text_shapes)}
+    return source.has_invalid_cells and not names.isdisjoint(plan.roles.compared)
 
 
 def _list_hidden_names(source: ReadEvidence, total: NotationEvidence) -> frozenset[str]:

@@ -1,4 +1,4 @@
-"""The notation in which exclusions compare the cells of a source whose included rows show none."""
+"""Further evidence of a source in which the notation decides which rows are excluded."""
 
 from dataclasses import replace
 
@@ -11,7 +11,7 @@ from exactring.ingest.plan.notation_evidence import (
     list_evidence_names,
 )
 from exactring.ingest.plan.read_plan import PlannedNotation, ReadPlan, SourceNotation
-from exactring.ingest.plan.split_reader import SelectRows, read_included_rows
+from exactring.ingest.plan.split_reader import SelectRows, read_included_rows, skip_unreadable_lines
 from exactring.ingest.sources.chunk import Chunk, Mask
 from exactring.ingest.values.notation import DATE_ORDER_PATTERNS, NumberFormat
 
@@ -37,6 +37,19 @@ def gather_selection_evidence(
     return of_rows.add_later(of_cells)
 
 
+def gather_certain_evidence(
+    plan: ReadPlan, index: int, select_rows: SelectRows
+) -> NotationEvidence:
+    """Return the evidence of the rows that every notation includes, up to an unreadable line."""
+    evidence = NotationEvidence()
+    with skip_unreadable_lines():
+        for chunk in read_included_rows(plan, index, list_evidence_names(plan), None):
+            masks = [select_rows(replace(chunk, notation=x)) for x in _list_notations(plan)]
+            rows = chunk.take_rows(np.flatnonzero(np.all(masks, axis=0)))
+            evidence = evidence.add_later(gather_notation_evidence(plan, rows))
+    return evidence
+
+
 def _match_selecting_cells(
     plan: ReadPlan, chunk: Chunk, name: str, select_rows: SelectRows
 ) -> Mask:
@@ -45,12 +58,18 @@ def _match_selecting_cells(
         name, pa.nulls(chunk.row_count, pa.string())
     )
     is_selecting = np.zeros(chunk.row_count, np.bool_)
-    for mark in ".,":
-        for order in DATE_ORDER_PATTERNS:
-            notation = _assume_notation(plan, mark, dict.fromkeys(plan.roles.compared, order))
-            assumed = replace(chunk, notation=notation)
-            is_selecting |= ~select_rows(assumed) & select_rows(replace(assumed, table=emptied))
+    for notation in _list_notations(plan):
+        assumed = replace(chunk, notation=notation)
+        is_selecting |= ~select_rows(assumed) & select_rows(replace(assumed, table=emptied))
     return is_selecting
+
+
+def _list_notations(plan: ReadPlan) -> list[PlannedNotation]:
+    return [
+        _assume_notation(plan, mark, dict.fromkeys(plan.roles.compared, order))
+        for mark in ".,"
+        for order in DATE_ORDER_PATTERNS
+    ]
 
 
 def _assume_notation(plan: ReadPlan, mark: str, date_orders: dict[str, str]) -> PlannedNotation:

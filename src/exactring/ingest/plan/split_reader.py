@@ -1,5 +1,6 @@
 """Reading one split of a plan, without any state of the others."""
 
+import contextlib
 import functools
 import operator
 from collections.abc import Callable, Collection, Iterable, Iterator
@@ -9,6 +10,8 @@ import numpy as np
 import pyarrow as pa
 
 from exactring.engines.engine import count_task_threads, map_chunks
+from exactring.errors import InputError
+from exactring.ingest.dataset_output import is_io_error
 from exactring.ingest.plan.read_plan import ReadPlan, Split
 from exactring.ingest.sources.chunk import Chunk, Mask, ReadCursor
 from exactring.ingest.sources.csv.summary_rows import SummaryFinder
@@ -116,6 +119,16 @@ def locate_chunks(plan: ReadPlan, split: Split, loaded: Iterable[Chunk]) -> Iter
         )
         del chunk
     source.check_version()
+
+
+@contextlib.contextmanager
+def skip_unreadable_lines() -> Iterator[None]:
+    """A scan reports such a line, after the invalid cells above it."""
+    try:
+        yield
+    except InputError as error:
+        if is_io_error(error):
+            raise
 
 
 def _release_and_load(load_chunk: Callable[[], Chunk]) -> Chunk:

@@ -6,7 +6,6 @@ from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import replace as replace_fields
 from typing import NamedTuple
 
-import pyarrow as pa
 from msgspec import Struct
 from msgspec.structs import replace
 
@@ -43,7 +42,6 @@ class SourceLayout(Struct, frozen=True, kw_only=True):
     spellings: dict[str, str]  # by normalized name
     read_names: frozenset[str]
     text_typed_names: frozenset[str]
-    has_typed_fractions: bool
     index_names: frozenset[str]  # the required columns that are a row index
     range_index_name: str | None  # no column, but --ignore may name it
     warnings: list[str]
@@ -60,7 +58,7 @@ def read_layout(plan: ReadPlan, source_index: int) -> SourceLayout | None:
     source, warnings, index_names = plan.sources[source_index], list[str](), set[str]()
     request = replace_fields(plan.build_request(warnings.append), report_index=index_names.add)
     whole, separator, typed_names = Split(source_index=source_index), None, set[str]()
-    range_index_name, fraction_names = None, set[str]()
+    range_index_name = None
     if source.format == "csv":
         if (head := read_csv_head(source, request)) is None:
             return None
@@ -74,7 +72,6 @@ def read_layout(plan: ReadPlan, source_index: int) -> SourceLayout | None:
         if index := find_range_index(schema, sum(row_count for row_count, _ in groups)):
             range_index_name = normalize_name(index.name)
         typed_names = {normalize_name(x.name) for x in schema if not may_hold_text(x.type)}
-        fraction_names = {normalize_name(x.name) for x in schema if _is_fraction_type(x.type)}
     else:
         return None
     names = frozenset([*selection.positions, *map(normalize_name, source.partition_values)])
@@ -84,7 +81,6 @@ def read_layout(plan: ReadPlan, source_index: int) -> SourceLayout | None:
         spellings=selection.spellings,
         read_names=names,
         text_typed_names=names - typed_names,
-        has_typed_fractions=not names.isdisjoint(fraction_names),
         index_names=frozenset(index_names),
         range_index_name=range_index_name,
         warnings=warnings,
@@ -122,10 +118,6 @@ def count_csv_rows(plan: ReadPlan, guessed: Sequence[Split], engine: Engine) -> 
             splits[index] = replace(splits[index], byte_range=byte_range, summary_state=state)
         before = _add_counts(before, own) if isinstance(own, _RangeCounts) else before
     return assign_first_indices(splits)
-
-
-def _is_fraction_type(data_type: pa.DataType) -> bool:
-    return bool(pa.types.is_floating(data_type) or pa.types.is_decimal(data_type))
 
 
 def _join_row_groups(whole: Split, groups: Sequence[tuple[int, int]]) -> Iterator[Split]:
