@@ -47,3 +47,6 @@ It takes a slow round. With copies delayed by 0, 2, 5 and 8 s, the disk became f
 `test_surplus_copies_are_deleted_before_a_shrunk_disk_is_full` has the first and the last.
 Temporary patches showed two causes. Letting `Repair.delete_surplus` run during a round kept a voter's disk from filling. A non-voter also needed a probe every second, which alone helped neither.
 Whether they caused the real runs' pauses is unknown.
+
+**Fix.** Deletions have their own worker thread and their own answer, `SurplusDeleted`; with the shared `ChunksCopied`, the end of a deletion would have ended the round of copies.
+Only rounds of deletions exclude each other. During a round of copies, each new archive probes all disks, at most every 0.4T. The test now passes for a voter and a non-voter.

@@ -104,7 +104,6 @@ def test_handover_prefers_the_machines_that_have_the_list(create_directories):
     assert not any(path.exists() for path in paths)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only chunks count as progress")
 def test_each_part_of_a_key_list_restarts_the_handover_timeout(create_directories, monkeypatch):
     leaver, *others = create_directories([None] * 3)
     _, list_hash = store_history_with_list(HistoryStore(leaver.path))

@@ -313,19 +313,17 @@ def test_one_round_frees_space_on_every_disk(monkeypatch):
     assert hosts == set(world.disks)  # although none has answered
 
 
-BLOCKED_DELETION = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="probes and deletions wait for a round of copies"
-)
-
-
-@pytest.mark.parametrize("copy_delay_s", [0, pytest.param(8, marks=BLOCKED_DELETION)])
-def test_surplus_copies_are_deleted_before_a_shrunk_disk_is_full(copy_delay_s):
+@pytest.mark.parametrize("is_voter", [False, True])
+@pytest.mark.parametrize("copy_delay_s", [0, 8])
+def test_surplus_copies_are_deleted_before_a_shrunk_disk_is_full(copy_delay_s, is_voter):
     world = create_world(6, 10_000, zones="abc", archive_interval=2, timeout_s=5.0)
     capacity = DiskCapacity(world, 100_000)
     run_until_step(world, 80)
     world.copy_delays_s |= dict.fromkeys(world.disks, copy_delay_s)
     run_until_step(world, 84)
-    capacity.limit_free_space(name := min(world.disks), 20)
+    voters = {member.name for member in world.published.record.members}
+    name = min(name for name in world.disks if (name in voters) == is_voter)
+    capacity.limit_free_space(name, 20)
     for step in range(85, 140):
         run_until_step(world, step)
         assert capacity.get(name) > 0, f"the disk of {name} is full"

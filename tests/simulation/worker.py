@@ -331,7 +331,7 @@ class Worker(SupervisedProcess):
             disks = [self.disk, *(self._world.ports[port].disk for _, port in copy.addresses)]
             if all(copy.chunk_index in disk.chunks.get(copy.step, ()) for disk in disks):
                 self.disk.chunks[copy.step] -= {copy.chunk_index}
-        connection.send(protocol.ChunksCopied())
+        connection.send(protocol.SurplusDeleted())
 
     def _confirm_copies(self, connection, request):
         if request is not self._copy_request:

@@ -339,7 +339,7 @@ class SurplusCopy(Struct, frozen=True, array_like=True):
 
 
 class DeleteSurplus(Message, frozen=True):
-    """Delete some of copies, until the disk has free_byte_count. Answered by ChunksCopied."""
+    """Delete some of copies, until the disk has free_byte_count. Answered by SurplusDeleted."""
 
     epoch: Natural
     free_byte_count: Natural
@@ -361,6 +361,10 @@ class UploadChunks(Message, frozen=True):
 
 class EndUpload(Message, frozen=True):
     """Abandon what is left of the last UploadChunks."""
+
+
+class AwaitBackup(Message, frozen=True):
+    """The last backup is under way, so a leaving machine restarts its timeout."""
 
 
 class Peers(Message, frozen=True):
@@ -547,6 +551,10 @@ class ChunksCopied(Message, frozen=True):
     pass
 
 
+class SurplusDeleted(Message, frozen=True):
+    pass
+
+
 class ChunksUploaded(Message, frozen=True):
     """Sent for each shard, and without one if the other chunks of a request cannot be uploaded."""
 
@@ -625,6 +633,7 @@ CoordinatorMessage = (
     | DeleteSurplus
     | UploadChunks
     | EndUpload
+    | AwaitBackup
     | Peers
     | ConfirmCopies
     | Release
@@ -641,6 +650,7 @@ WorkerMessage = (
     | GenerationMessage
     | DiskFailed
     | ChunksCopied
+    | SurplusDeleted
     | ChunksUploaded
     | HistoryCopied
     | Leaving

@@ -3,12 +3,14 @@
 import json
 import signal
 import sys
+import time
 from contextlib import ExitStack
 
 import psutil
 import pytest
 
 from exactring.cluster.client import CoordinatorClient, UnavailableError
+from exactring.cluster.machine.leave import HANDOVER_TIMEOUT_S
 from exactring.cluster.run_reader import open_run
 from exactring.storage.directories.history import HistoryStore
 from tests.support import commands
@@ -89,6 +91,21 @@ def test_sigterm_to_the_whole_cluster_writes_a_last_backup(job, tmp_path, do_wor
     # Without voters, the final status cannot confirm saved_step.
     saved_step = HistoryStore(tmp_path / "coordinator").read_published_record().step
     assert status["saved_step"] in (None, saved_step) and status["backup_step"] == saved_step
+    assert saved_step == open_run(tmp_path / "backup").read_status().backup_step
+
+
+@pytest.mark.slow
+def test_leaving_machines_wait_for_a_last_backup_beyond_the_handover_timeout(job, tmp_path):
+    with ExitStack() as stack:
+        (_, *machines), _ = start_cluster(stack, job)
+        (tmp_path / "backup.write_shard").write_text("block")
+        for machine in machines:
+            machine.terminate()
+        time.sleep(HANDOVER_TIMEOUT_S + 3)
+        assert [machine.poll() for machine in machines] == [None, None]
+        (tmp_path / "backup.write_shard").unlink()
+        assert [machine.wait(COMMAND_TIMEOUT_S) for machine in machines] == [6, 6]
+    saved_step = HistoryStore(tmp_path / "coordinator").read_published_record().step
     assert saved_step == open_run(tmp_path / "backup").read_status().backup_step
 
 

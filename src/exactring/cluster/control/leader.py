@@ -267,6 +267,8 @@ class Leader:
                 machine.is_stale = True
             case protocol.ChunksCopied():
                 self._repair.finish_copy(worker)
+            case protocol.SurplusDeleted():
+                self._repair.finish_deletion(worker)
             case _ if isinstance(message, protocol.GenerationMessage) and self._state.recovery:
                 self._state.recovery.receive(worker, message)
 

@@ -108,6 +108,7 @@ class BackupScheduler:
         self._problem: str | None = None  # why the last attempt failed
         # Each with the time at which it is sent unless the job ends, and its connection ID.
         self._deferred_messages: list[tuple[float, int, protocol.CoordinatorMessage]] = []
+        self._leaving_connection_ids: set[int] = set()
         self._stored_content: object = None  # of the last attempt, if it succeeded
         self._final_content: object = None  # for which the last backup succeeded or timed out
         self._may_compare = False  # an attempt has succeeded since a last backup timed out
@@ -154,6 +155,10 @@ class BackupScheduler:
 
     def observe_message(self, connection_id: int, message: protocol.WorkerMessage | None) -> None:
         """message is None at the end of the connection."""
+        if isinstance(message, protocol.Leaving):
+            self._leaving_connection_ids.add(connection_id)
+        elif message is None:
+            self._leaving_connection_ids.discard(connection_id)
         if self._writer:
             self._writer.observe_message(connection_id, message)
 
@@ -163,6 +168,7 @@ class BackupScheduler:
                 self._list_backups(writer),
                 self._write_backups(writer),
                 self._poll_deferred_messages(),
+                self._extend_leaves(),
             )
 
     def _covers_published(self, content: object) -> bool:
@@ -191,6 +197,18 @@ class BackupScheduler:
             await asyncio.sleep(TICK_INTERVAL_S)
             self._send_deferred_messages()
 
+    async def _extend_leaves(self) -> None:
+        """Keep leaving machines for the last backup, until its end or a failed attempt."""
+        while True:
+            await asyncio.sleep(self._options.failure_timeout_s)
+            if self._is_final_backup_due() and self._problem is None:
+                for connection_id in self._leaving_connection_ids:
+                    self._send(connection_id, protocol.AwaitBackup())
+
+    def _is_final_backup_due(self) -> bool:
+        is_idle = self._leader.is_done or self._leader.has_paused_for_shutdown
+        return is_idle and not self.has_final_backup_ended
+
     def _send_deferred_messages(self) -> None:
         is_ending = self.is_stop_requested or self._leader.is_done or self._leader.is_shutting_down
         if self._deferred_messages and (not is_ending or self.has_final_backup_ended):
@@ -211,8 +229,7 @@ class BackupScheduler:
             if record is None or not (self._leader.published or self._leader.is_done):
                 continue
             content = describe_content(record)
-            is_idle = self._leader.is_done or self._leader.has_paused_for_shutdown
-            is_final = is_idle and not self.has_final_backup_ended
+            is_final = self._is_final_backup_due()
             is_due = start_s >= due_at_s
             if record.step != seen_step and self._problem is None:
                 # At the due time the saved step may be old, so the last save before it is taken.

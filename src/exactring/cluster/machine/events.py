@@ -48,7 +48,13 @@ class LeaderMissed(_Value, frozen=True):
 
 
 class CopiesAdvanced(_Value, frozen=True):
-    confirmed_count: int  # of the chunk copies that peers have confirmed to this process
+    confirmed_count: (
+        int  # of the chunk copies and blob parts that peers have taken from the process
+    )
+
+
+class BackupAwaited(_Value, frozen=True):
+    """The leader is writing the last backup, which has its own timeouts."""
 
 
 class CopiesChecked(_Value, frozen=True):
@@ -66,7 +72,7 @@ class ProcessFailed(_Value, frozen=True):
     message: str
 
 
-Report = LeaderHeard | LeaderMissed | CopiesAdvanced | CopiesChecked | ProcessFailed
+Report = LeaderHeard | LeaderMissed | CopiesAdvanced | BackupAwaited | CopiesChecked | ProcessFailed
 
 # Events.
 

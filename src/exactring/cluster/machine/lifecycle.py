@@ -121,6 +121,8 @@ class Lifecycle:
                 self._contacts[process] = _Contact.FOLLOWER if has_follower else _Contact.NONE
             case events.CopiesAdvanced(confirmed_count) if self._leave:
                 self._leave.record_progress(confirmed_count, now_s)
+            case events.BackupAwaited() if self._leave:
+                self._leave.restart_timer(now_s)
             case events.CopiesChecked() if self._leave:
                 self._leave.record_check(report, now_s)
                 if self.phase in (Phase.LOADING, Phase.CONFIRMING):

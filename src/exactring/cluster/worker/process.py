@@ -9,7 +9,7 @@ import time
 from functools import partial
 
 from exactring.cluster import protocol
-from exactring.cluster.machine.events import LeaderHeard, ProcessExit
+from exactring.cluster.machine.events import BackupAwaited, LeaderHeard, ProcessExit
 from exactring.cluster.machine.supervisor_link import SupervisorLink
 from exactring.cluster.network.credentials import load_tls_contexts
 from exactring.cluster.processes import (
@@ -85,6 +85,7 @@ class _WorkerProcess:
         self._history_thread = SerialThread("history")
         self._promise_thread = SerialThread("promise")  # reads while the other waits for an fsync
         self._repair_thread = SerialThread("repair")
+        self._deletion_thread = SerialThread("surplus-deletion")
         self._copy_thread = SerialThread("history-copy")
         self._uploader = BackupUploader(history.checkpoints)
         self._send: Send = lambda _: None
@@ -277,12 +278,14 @@ class _WorkerProcess:
                 self._repair_thread.submit(lambda: copy_chunks(resources, message))
                 self._repair_thread.submit(lambda: send(protocol.ChunksCopied()))
             case protocol.DeleteSurplus():
-                self._repair_thread.submit(lambda: delete_surplus(resources, message))
-                self._repair_thread.submit(lambda: send(protocol.ChunksCopied()))
+                self._deletion_thread.submit(lambda: delete_surplus(resources, message))
+                self._deletion_thread.submit(lambda: send(protocol.SurplusDeleted()))
             case protocol.UploadChunks():
                 self._uploader.upload_chunks(message, send)
             case protocol.EndUpload():
                 self._uploader.end_upload()
+            case protocol.AwaitBackup():
+                resources.supervisor.send_report(BackupAwaited())
             case protocol.Peers():
                 self._peer_updater.receive_peers(message)
             case protocol.ConfirmCopies():

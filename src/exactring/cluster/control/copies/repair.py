@@ -38,7 +38,8 @@ class Repair:
         self._spares = SpareSaves(context)
         self._surplus = SurplusCopies(context, roster)
         self._copying: set[Worker] = set()
-        self._overdue: set[Worker] = set()  # they get no more while they copy or delete
+        self._overdue: set[Worker] = set()  # they get no more while they copy
+        self._deleting: set[Worker] = set()  # nor do these
         self._round_deadline_s = context.now_s
         self._has_finished_copies = False
         self._machines: list[Machine] = []
@@ -59,9 +60,15 @@ class Repair:
         self._overdue.discard(worker)
         self._has_finished_copies = True
 
+    def finish_deletion(self, worker: Worker) -> None:
+        self._deleting.discard(worker)
+        self._roster.get_machine(worker).is_stale = True
+
     def delete_surplus(self, published: History) -> None:
-        if not (self._copying or self._overdue):
-            self._overdue.update(self._surplus.request_deletions(published))
+        """A copy whose source is deleted meanwhile is repeated in the next round."""
+        self._deleting = set(filter(self._roster.is_connected, self._deleting))
+        if not self._deleting:
+            self._deleting.update(self._surplus.request_deletions(published, bool(self._copying)))
 
     def advance_repair(self, publisher: Publisher, generation: Generation | None) -> None:
         """generation is the one that still trains, if there is one."""
@@ -117,7 +124,7 @@ class Repair:
 
     def _start_round(self, published: History, checkpoints: Sequence[CheckpointId]) -> None:
         context, record, machines = self._context, published.record, self._machines
-        busy = set(map(self._roster.get_machine, self._overdue))
+        busy = set(map(self._roster.get_machine, self._overdue | self._deleting))
         spares = dict.fromkeys(record.archives, self._spares.plan_archive_copies(machines, record))
         if (
             record.spare_saves

@@ -30,10 +30,11 @@ class SurplusCopies:
         self._archive_counts: deque[tuple[float, int]] = deque()  # with the time of their round
         self._next_round_at_s = context.now_s
 
-    def request_deletions(self, published: History) -> list[Worker]:
+    def request_deletions(self, published: History, is_copying: bool) -> list[Worker]:
         """Return the workers that were asked. No other round may start before they have answered.
 
         No machine of a round relies on a copy that another one of that round may delete.
+        is_copying says that a round of copies is under way, whose end would next probe the disks.
         """
         context, roster = self._context, self._roster
         if context.now_s < self._next_round_at_s or context.run.options.replicas == "all":
@@ -44,6 +45,8 @@ class SurplusCopies:
             return []
         if (archive_count := len(published.record.archives)) != self._archive_count:
             self._archive_count = archive_count
+            for machine in machines if is_copying else ():
+                machine.is_stale = True
             while self._deleting:
                 del self._asked_at_s[self._deleting.pop()]
         step, recent_count = published.record.step, self._count_recent_archives(archive_count)

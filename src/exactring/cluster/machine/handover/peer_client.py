@@ -6,7 +6,7 @@ from typing import TypeVar
 
 import msgspec
 
-from exactring.cluster.network.blob_transfer import send_blobs
+from exactring.cluster.network.blob_transfer import RecordPart, send_blobs
 from exactring.cluster.network.chunk_transfer import send_chunks, send_request
 from exactring.cluster.network.fragments import append_checksum, remove_checksum
 from exactring.cluster.network.handover_messages import (
@@ -66,13 +66,17 @@ class PeerClient:
             return receive_value(connection, set[ChunkKey])
 
     def offer_history(
-        self, offer: HistoryOffer, read_history: Callable[[], History], blobs: BlobStore
+        self,
+        offer: HistoryOffer,
+        read_history: Callable[[], History],
+        blobs: BlobStore,
+        record_part: RecordPart | None = None,
     ) -> bool:
         """Return whether the peer has the offered history, or a later one, afterwards."""
         with self._open_request(offer) as connection:
             if receive_value(connection, bool):
                 send_value(connection, read_history())
-                send_blobs(connection, blobs, receive_value(connection, list[Hash]))
+                send_blobs(connection, blobs, receive_value(connection, list[Hash]), record_part)
             return receive_value(connection, bool)
 
     @contextmanager

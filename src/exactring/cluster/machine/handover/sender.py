@@ -25,6 +25,7 @@ from exactring.cluster.machine.handover.held_runs import (
 from exactring.cluster.machine.handover.peer_client import PeerClient
 from exactring.cluster.machine.leave import REQUIRED_COPY_COUNT
 from exactring.cluster.machine.supervisor_link import SupervisorLink
+from exactring.cluster.network.blob_transfer import RecordPart
 from exactring.cluster.network.handover_messages import (
     ChunkKey,
     ChunkOffer,
@@ -84,6 +85,7 @@ class CopySender:
         self._unreadable: set[ChunkKey] = set()  # on this disk, in the current attempt
         self._last_steps: dict[Path, int] = {}  # of the first attempt; training may add later ones
         self._confirmed_count = 0  # of the copies up to those steps; a lost increment is harmless
+        self._sent_parts: set[tuple[Peer, Path, str, int]] = set()  # of blobs, by hash and index
         self._can_complete = False  # the current attempt has enough receivers
 
     def confirm_copies(self, peers: Sequence[Peer], timeout_s: float) -> Confirmation:
@@ -219,10 +221,10 @@ class CopySender:
                 break
             candidates.remove(receiver)
             try:
-                if offer_history(path, run, receiver.client):
+                if self._offer_history(path, receiver):
                     if not run.is_current and own.stored_order > own.published_order:
                         # Its leader may have published it, and the next run's record may list it.
-                        offer_history(path, run, receiver.client, is_published=False)
+                        self._offer_history(path, receiver, is_published=False)
                     holders.append(receiver)
             except OSError as error:
                 receiver.has_failed = isinstance(error, TimeoutError)
@@ -280,7 +282,21 @@ class CopySender:
         """Without a record, any job with equal settings could take the receiver's directory."""
         run, listing = self._runs[path], receiver.runs[path]
         if not (run.is_current or listing.retention) and summarize_run(path).retention:
-            offer_history(path, run, receiver.client)
+            self._offer_history(path, receiver)
+
+    def _offer_history(self, path: Path, receiver: _Receiver, is_published: bool = True) -> bool:
+        def record_part(blob_hash: str, part_index: int) -> None:
+            """A part that is sent again, because the receiver discarded it, is no progress."""
+            if (key := (receiver.client.peer, path, blob_hash, part_index)) not in self._sent_parts:
+                self._sent_parts.add(key)
+                self._report_progress(1)
+
+        return offer_history(path, self._runs[path], receiver.client, is_published, record_part)
+
+    def _report_progress(self, copy_count: int) -> None:
+        if self._can_complete:
+            self._confirmed_count += copy_count
+            self._supervisor.send_report(CopiesAdvanced(self._confirmed_count))
 
     def _send_offer(self, path: Path, receiver: _Receiver, offer: ChunkOffer) -> None:
         def read_states(keys: list[ChunkKey]) -> Iterator[bytes | None]:
@@ -296,14 +312,19 @@ class CopySender:
         if confirmed := set(offer.keys) - missing:
             listed |= confirmed
             receiver.confirmed[path, offer.step] |= confirmed
-            if offer.step <= self._last_steps[path] and self._can_complete:
-                self._confirmed_count += len(confirmed)
-                self._supervisor.send_report(CopiesAdvanced(self._confirmed_count))
+            if offer.step <= self._last_steps[path]:
+                self._report_progress(len(confirmed))
         if not missing <= self._unreadable:
             receiver.free_byte_count = 0
 
 
-def offer_history(path: Path, run: RunKey, client: PeerClient, is_published: bool = True) -> bool:
+def offer_history(
+    path: Path,
+    run: RunKey,
+    client: PeerClient,
+    is_published: bool = True,
+    record_part: RecordPart | None = None,
+) -> bool:
     """Return whether the peer then has path's published or stored history, or a later one."""
     store, own = Replica(path), summarize_run(path)
 
@@ -317,7 +338,7 @@ def offer_history(path: Path, run: RunKey, client: PeerClient, is_published: boo
     head = store.read_history(is_published=is_published, is_head_only=True)
     hashes = frozenset(list_intact_files(store, head) if head else ())
     offer = HistoryOffer(disk_id, run, order, is_published, own.promise, hashes)
-    return client.offer_history(offer, read_history, store.blobs)
+    return client.offer_history(offer, read_history, store.blobs, record_part)
 
 
 def _is_deleted_run(path: Path, run: RunKey, receivers: list[_Receiver]) -> bool:
