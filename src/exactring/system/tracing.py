@@ -4,11 +4,13 @@ Tracing is off unless EXACTRING_TRACE_DIR names a directory. It shows what a ste
 costs about 10 us and 100 bytes for each event (journal/overlapped-steps.md).
 """
 
+import contextlib
 import functools
 import json
 import os
 import threading
 import time
+from collections.abc import Iterator
 from pathlib import Path
 from typing import BinaryIO
 
@@ -23,6 +25,15 @@ def record_span(name: str, start_s: float, **arguments: object) -> None:
         event = {"name": name, "ph": "X", "ts": start_us, "dur": stop_us - start_us}
         event |= {"pid": os.getpid(), "tid": threading.get_native_id(), "args": arguments}
         _open_trace(os.getpid()).write(f"{json.dumps(event)},\n".encode())
+
+
+@contextlib.contextmanager
+def trace_block(name: str, **arguments: object) -> Iterator[None]:
+    start_s = time.monotonic()
+    try:
+        yield
+    finally:
+        record_span(name, start_s, **arguments)
 
 
 @functools.cache

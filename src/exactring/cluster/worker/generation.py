@@ -1,5 +1,6 @@
 """A worker's part in one generation: connect, load, train, and say why it ended."""
 
+import functools
 import logging
 import os
 from collections.abc import Callable
@@ -39,7 +40,7 @@ from exactring.step.executor import StepExecutor
 from exactring.step.pipeline import SliceSource
 from exactring.step.recomputation import add_checking_holders
 from exactring.storage.commit_record import Failure
-from exactring.system import failpoints
+from exactring.system import failpoints, tracing
 from exactring.transport.endpoint import Endpoint
 from exactring.transport.errors import ChecksumError, LinkError, RingAborted, RingError
 from exactring.transport.relays import RELAY_TABLE
@@ -117,9 +118,10 @@ class WorkerGeneration:
         resources, start, plan = self._resources, self._start, self.plan
         if hash_job(plan.job) != plan.job_hash:
             raise CorruptionError(f"the job of the plan does not have the hash {plan.job_hash}")
+        trace = functools.partial(tracing.trace_block, generation=self.number)
         ring_plan = self._build_ring_plan()
         self._install_detours()
-        with resources.watchdog.watch_operation():
+        with trace("delete saves"), resources.watchdog.watch_operation():
             resources.history.begin_generation(
                 (plan.run_id, start.generation),
                 plan.step,
@@ -127,7 +129,8 @@ class WorkerGeneration:
                 start.last_recorded_step,
             )
         chunks = np.flatnonzero((ring_plan.holders == start.rank).any(axis=1)).tolist()
-        layout, held_state = retained_state.begin_generation(start, plan, chunks)
+        with trace("reserve chunks"):
+            layout, held_state = retained_state.begin_generation(start, plan, chunks)
         engine = get_engine(plan, layout)
         if isinstance(engine.source, PagePrefetcher):
             peers = Peers(plan.members, start.rank, resources.tls, self.cancellation)
@@ -158,17 +161,21 @@ class WorkerGeneration:
         )
         try:
             failpoints.hit("recovery.connect")
-            with resources.watchdog.declare_wait("peers"):  # each dial has its own timeout
+            # Each dial and each fetch has its own timeout.
+            with trace("connect"), resources.watchdog.declare_wait("peers"):
                 executor.connect()
             loader = ChunkLoader(resources, start, plan, self.cancellation)
-            with resources.watchdog.declare_wait("peers"):  # and so has each fetch
+            with trace("load"), resources.watchdog.declare_wait("peers"):
                 loader.load_chunks(layout, held_state, retained_state.loaded_chunks, self._prefetch)
-            loop.check_weights()
-            retained_state.release_chunks(chunks)
+            with trace("check"):
+                loop.check_weights()
+            with trace("release chunks"):
+                retained_state.release_chunks(chunks)
             loop.run_steps()
         finally:
-            executor.close()
-            loop.close()
+            with trace("close"):
+                executor.close()
+                loop.close()
             entries = retained_state.entries
             if entries and executor.is_update_complete(entries[-1].step + 1):
                 retained_state.pending_generation = self.number
