@@ -57,7 +57,7 @@ def choose_restore_point(
     checkpoints = {item.step: item for item in history.record.checkpoints} if history else {}
 
     def describe_step(step: int) -> RestorePoint:
-        point = _describe_memory(step, memories)
+        point = describe_memory(step, memories)
         if history and step in checkpoints and checkpoints[step].manifest_hash in history.manifests:
             point.manifest = history.manifests[checkpoints[step].manifest_hash]
             point.on_disk = list_disk_chunks(machines, checkpoints[step], point.manifest)
@@ -98,7 +98,7 @@ def list_disk_chunks(
     return {m.id.name: m.listing.list_chunks(checkpoint, manifest) for m in machines}
 
 
-def _describe_memory(step: int, memories: Sequence[MemoryState | None]) -> RestorePoint:
+def describe_memory(step: int, memories: Sequence[MemoryState | None]) -> RestorePoint:
     # A pending update is right only if some worker saw its step through in the same generation.
     generations = {m.step_generation for m in memories if m and m.step == step}
     point = RestorePoint(step, [], [], [])
