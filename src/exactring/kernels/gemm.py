@@ -15,7 +15,11 @@ from numba import types
 from numba.core import cgutils
 
 from exactring.job.arrays import Bytes, Int8Array
-from exactring.kernels.instruction_sets import INSTRUCTION_SETS, InstructionSet
+from exactring.kernels.instruction_sets import (
+    INSTRUCTION_SETS,
+    INT16_INSTRUCTION_SETS,
+    InstructionSet,
+)
 from exactring.kernels.ir.intrinsics import (
     INT32,
     INT64,
@@ -90,8 +94,9 @@ def _emit_register_block(
         return instructions.emit_operand(builder, value, not is_left_signed)
 
     def add_quad(quad: Value) -> None:
-        offset = builder.mul(quad, operands.prefetch_stride)
-        emit_prefetch(builder, builder.add(operands.prefetch, offset), cache_level=2)
+        if operands.prefetch is not None:
+            offset = builder.mul(quad, operands.prefetch_stride)
+            emit_prefetch(builder, builder.add(operands.prefetch, offset), cache_level=2)
         rights = [load_right(index, quad) for index in range(instructions.vector_count)]
         for row_index, row in enumerate(rows):
             left = load_left(row, quad)
@@ -113,8 +118,14 @@ def _emit_register_block(
         builder.store(builder.load(total), pointer, align=1)
 
 
-def _emit_tile(builder: Any, backend: Value, operands: _Operands, is_left_signed: bool) -> None:
-    for index, instructions in enumerate(INSTRUCTION_SETS):
+def _emit_tile(
+    builder: Any,
+    backend: Value,
+    operands: _Operands,
+    is_left_signed: bool,
+    instruction_sets: Sequence[InstructionSet] = INSTRUCTION_SETS,
+) -> None:
+    for index, instructions in enumerate(instruction_sets):
         if not instructions.is_supported():
             continue
         height, width = instructions.row_count, instructions.lane_count * instructions.vector_count
@@ -186,6 +197,26 @@ def multiply_packed_tile(
         prefetch_stride,
     )
     _emit_tile(builder, backend, operands, is_left_signed=True)
+
+
+@define_intrinsic(types.void)
+def multiply_int16_tile(
+    site: CallSite, backend: Value, left: Value, panel: Value, pair_count: Value, tile: Value
+) -> None:
+    """Like multiply_packed_tile, for panels that have two int16 in place of each quad."""
+    operands = _Operands(
+        left,
+        INT64(4),
+        INT64(QUAD_BYTES),
+        panel,
+        INT64(1),
+        lambda _index: (INT64(0), pair_count, INT64(0)),
+        tile,
+        INT64(QUAD_BYTES),
+        None,
+        None,
+    )
+    _emit_tile(site.builder, backend, operands, True, INT16_INSTRUCTION_SETS)
 
 
 @inline_kernel

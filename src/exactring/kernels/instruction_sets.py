@@ -1,4 +1,7 @@
-"""The GEMM back ends. Each supplies one exact step: int32 lanes += four uint8 x int8 products."""
+"""The GEMM back ends. Each supplies one exact step: int32 lanes += four uint8 x int8 products.
+
+Its 16-bit form adds two int16 x int16 products instead.
+"""
 
 from collections.abc import Callable
 from typing import Any, NamedTuple
@@ -80,6 +83,17 @@ def _emit_portable_step(builder: Any, total: Value, unsigned: Any, signed: Any) 
     return total
 
 
+def _emit_int16_operand(builder: Any, pairs: Value, _is_signed: bool) -> tuple[Value]:
+    return (builder.bitcast(pairs, ir.VectorType(INT16, 2 * pairs.type.count)),)
+
+
+def _emit_vnni_int16_step(builder: Any, total: Value, left: Any, right: Any) -> Value:
+    operands = [*left, *right]
+    if binding.llvm_version_info[0] < 22:  # these releases take int32 vectors
+        operands = [builder.bitcast(operand, total.type) for operand in operands]
+    return call_llvm(builder, "llvm.x86.avx512.vpdpwssd.512", total.type, total, *operands)
+
+
 _VNNI_FEATURES = ("avx512f", "avx512bw", "avx512vnni")
 
 # Fastest first. A back end is passed to kernels as its index here.
@@ -87,4 +101,8 @@ INSTRUCTION_SETS = (
     InstructionSet("vnni", _VNNI_FEATURES, 16, 8, 2, _emit_vnni_operand, _emit_vnni_step),
     InstructionSet("avx2", ("avx2",), 8, 4, 2, _emit_split_operand, _emit_avx2_step),
     InstructionSet("portable", (), 8, 4, 2, _emit_split_operand, _emit_portable_step),
+)
+INT16_INSTRUCTION_SETS = (
+    INSTRUCTION_SETS[0]._replace(emit_operand=_emit_int16_operand, emit_step=_emit_vnni_int16_step),
+    *(item._replace(emit_operand=_emit_int16_operand) for item in INSTRUCTION_SETS[1:]),
 )
