@@ -10,8 +10,8 @@ from exactring.datasets.source import RecordSource
 from exactring.job.arrays import MISSING_LEVEL, Batch
 from exactring.job.layout import INPUT_FRACTION, MASTER_FRACTION, Layout
 from exactring.job.spec import Job
-from exactring.numerics.optimizer.initialization import initialize_master
-from exactring.numerics.optimizer.schedule import RATE_FRACTION, compute_learning_rate
+from exactring.numerics.optimizers.initialization import initialize_master
+from exactring.numerics.optimizers.schedule import RATE_FRACTION, compute_learning_rate
 from exactring.numerics.sampling.schedule import Schedule
 
 BETAS = (7 / 8, 127 / 128)

@@ -59,7 +59,7 @@ def keep_one_copy():
 def apply_step_twice():
     """Every holder moves its weights twice as far, so all of the product's checksums agree."""
     from exactring.numerics.held_state import HeldState
-    from exactring.numerics.optimizer.coefficients import Coefficients
+    from exactring.numerics.optimizers.coefficients import Coefficients
 
     real_describe = HeldState.describe_arrays
 

@@ -13,8 +13,8 @@ from exactring.errors import InputError
 from exactring.job.layout import Layout
 from exactring.job.revision import find_revision_problem
 from exactring.numerics.model.gradients.keep_probability import compute_threshold
-from exactring.numerics.optimizer.coefficients import CoefficientTables
-from exactring.numerics.optimizer.initialization import initialize_master
+from exactring.numerics.optimizers.coefficients import CoefficientTables
+from exactring.numerics.optimizers.initialization import initialize_master
 from tests.support.commands import run_command
 
 JOB_TEXT = (

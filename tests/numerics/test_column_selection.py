@@ -16,8 +16,8 @@ from exactring.job.layout import Layout
 from exactring.job.spec import OptimizerSpec
 from exactring.numerics.model.checks.bounds import prove_bounds
 from exactring.numerics.model.inference import Predictor
-from exactring.numerics.optimizer.initialization import initialize_master
-from exactring.numerics.optimizer.quantization import get_master_limit
+from exactring.numerics.optimizers.initialization import initialize_master
+from exactring.numerics.optimizers.quantization import get_master_limit
 from exactring.tuning.column_ranking import rank_columns
 from exactring.tuning.settings import choose_settings
 from exactring.tuning.trials import CrossValidation

@@ -15,8 +15,8 @@ from exactring.job.layout import Layout
 from exactring.job.spec import OptimizerSpec
 from exactring.numerics.model.checks.bounds import prove_bounds
 from exactring.numerics.model.inference import Predictor
-from exactring.numerics.optimizer.initialization import initialize_master
-from exactring.numerics.optimizer.quantization import get_compute_shift, get_master_limit
+from exactring.numerics.optimizers.initialization import initialize_master
+from exactring.numerics.optimizers.quantization import get_compute_shift, get_master_limit
 from tests.support.jobs import build_job
 from tests.support.network import draw_batch
 from tests.support.numerics.monotonic import list_masters

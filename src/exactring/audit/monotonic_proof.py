@@ -17,7 +17,7 @@ from exactring.job.layout import Layout
 from exactring.job.spec import Job
 from exactring.numerics.model.formats import describe_hidden_layers
 from exactring.numerics.model.level_tables import compute_level_inputs
-from exactring.numerics.optimizer.quantization import get_master_limit, to_compute_bytes
+from exactring.numerics.optimizers.quantization import get_master_limit, to_compute_bytes
 
 
 def check_constrained_columns(job: Job, preprocessing: Preprocessing) -> None:

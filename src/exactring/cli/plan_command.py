@@ -66,7 +66,7 @@ def run_plan(
     from exactring.job.hashes import hash_job
     from exactring.job.layout import Layout
     from exactring.numerics.model.checks.bounds import prove_bounds
-    from exactring.numerics.optimizer.coefficients import check_min_codes
+    from exactring.numerics.optimizers.coefficients import check_min_codes
     from exactring.saved_state.bundle import is_bundle
 
     check_range("recompute_fraction", recompute_fraction, 0.0, 1)

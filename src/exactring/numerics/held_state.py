@@ -15,11 +15,11 @@ from exactring.kernels.task_queue import NO_THREAD_STATE
 from exactring.kernels.threads import ThreadPool
 from exactring.numerics.checksummed_arrays import ChecksummedArrays, sum_regions
 from exactring.numerics.digest_trees import LEAF_VALUE_COUNT, DigestTrees
-from exactring.numerics.optimizer.coefficients import CoefficientTables
-from exactring.numerics.optimizer.initialization import initialize_master
-from exactring.numerics.optimizer.monotonic import build_bound_table
-from exactring.numerics.optimizer.quantization import get_master_limit, to_compute_bytes
-from exactring.numerics.optimizer.update import (
+from exactring.numerics.optimizers.coefficients import CoefficientTables
+from exactring.numerics.optimizers.initialization import initialize_master
+from exactring.numerics.optimizers.monotonic import build_bound_table
+from exactring.numerics.optimizers.quantization import get_master_limit, to_compute_bytes
+from exactring.numerics.optimizers.update import (
     COLUMN_COUNT,
     COMMITTED_OFFSET,
     COMPUTE_WIDTH,

@@ -8,7 +8,7 @@ from exactring.job.arrays import Int64Array
 from exactring.job.layout import Layout, Tensor
 from exactring.job.spec import Job
 from exactring.numerics.model.statistics import summarize_backward_samples, summarize_statistics
-from exactring.numerics.optimizer.coefficients import get_total_limit
+from exactring.numerics.optimizers.coefficients import get_total_limit
 
 
 class StepSummary(NamedTuple):

@@ -12,7 +12,7 @@ from exactring.job.spec import Job
 from exactring.kernels.threads import ThreadPool
 from exactring.numerics.model.compute_weights import ComputeWeights
 from exactring.numerics.model.inference import Predictor, compute_probabilities
-from exactring.numerics.optimizer.quantization import to_compute_bytes
+from exactring.numerics.optimizers.quantization import to_compute_bytes
 from exactring.saved_state.sources import Snapshot, Source
 from exactring.scoring.metrics import Evaluation, Float64Array, ScoreHistogram
 from exactring.storage.ledger.entry import LedgerEntry

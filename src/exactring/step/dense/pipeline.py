@@ -24,7 +24,7 @@ from exactring.numerics.model.gradients.weight_gradients import (
     GradientInputs,
     compute_gradients,
 )
-from exactring.numerics.optimizer.update import STATE_ARRAYS_TYPE, StateArrays, update_chunks
+from exactring.numerics.optimizers.update import STATE_ARRAYS_TYPE, StateArrays, update_chunks
 from exactring.step.codec.checksums import checksum_bytes
 from exactring.step.codec.packing import (
     add_packed,

@@ -17,8 +17,8 @@ from exactring.kernels.jit import compile_kernel
 from exactring.kernels.signatures import describe_input
 from exactring.numerics.checksummed_arrays import sum_words
 from exactring.numerics.model.compute_weights import ComputeWeights
-from exactring.numerics.optimizer.coefficients import Coefficients
-from exactring.numerics.optimizer.update import (
+from exactring.numerics.optimizers.coefficients import Coefficients
+from exactring.numerics.optimizers.update import (
     COLUMN_COUNT,
     COMMITTED_OFFSET,
     ROW_CHUNK,

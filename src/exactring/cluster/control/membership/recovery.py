@@ -31,7 +31,7 @@ from exactring.cluster.control.roster import Machine, Roster, Worker
 from exactring.cluster.protocol import GenerationFailed, MemoryState
 from exactring.errors import InputError, MismatchError, OverflowRefusal
 from exactring.job.hashes import hash_job
-from exactring.numerics.optimizer.coefficients import check_min_codes
+from exactring.numerics.optimizers.coefficients import check_min_codes
 from exactring.storage.commit_record import Failure, MachineId
 
 # Each generation that trains without publishing leaves a save that only a publication deletes.

@@ -9,8 +9,8 @@ from exactring.job.layout import MASTER_FRACTION, Layout, Tensor
 from exactring.job.spec import Job
 from exactring.kernels.jit import compile_kernel
 from exactring.kernels.random import Stream, derive_key, draw_bits
-from exactring.numerics.optimizer.monotonic import constrain_initial_weights
-from exactring.numerics.optimizer.quantization import get_master_limit
+from exactring.numerics.optimizers.monotonic import constrain_initial_weights
+from exactring.numerics.optimizers.quantization import get_master_limit
 
 _EMBEDDING_BOUNDS = {1: 1 << (MASTER_FRACTION - 4), 2: 1 << (MASTER_FRACTION - 3)}  # by version
 _LOG_FRACTION = 8

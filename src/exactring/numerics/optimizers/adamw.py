@@ -18,19 +18,19 @@ from exactring.kernels.ir.lanes import (
     build_prefix_mask,
     load_masked_lanes,
 )
-from exactring.numerics.optimizer.coefficients import (
+from exactring.numerics.optimizers.coefficients import (
     DECAY_OPERAND_SHIFT,
     DITHER_BITS,
     RATIO_FRACTION,
     Coefficients,
 )
-from exactring.numerics.optimizer.monotonic import (
+from exactring.numerics.optimizers.monotonic import (
     ABOVE_RAMP,
     MIN_RAMP_MASTER,
     NON_NEGATIVE,
     NON_POSITIVE,
 )
-from exactring.numerics.optimizer.schedule import FIRST_MOMENT_SHIFT, SECOND_MOMENT_SHIFT
+from exactring.numerics.optimizers.schedule import FIRST_MOMENT_SHIFT, SECOND_MOMENT_SHIFT
 
 COEFFICIENT_COUNT = len(Coefficients._fields)
 # Four independent registers hide the latency of the dependency chain (journal/optimizer-kernel.md).

@@ -9,13 +9,13 @@ from exactring.errors import OverflowRefusal
 from exactring.job.arrays import Int64Array
 from exactring.job.layout import MASTER_FRACTION, Layout, Tensor
 from exactring.job.spec import Job
-from exactring.numerics.optimizer.quantization import get_compute_shift, get_master_limit
-from exactring.numerics.optimizer.schedule import (
+from exactring.numerics.optimizers.quantization import get_compute_shift, get_master_limit
+from exactring.numerics.optimizers.schedule import (
     RATE_FRACTION,
     compute_learning_rate,
     compute_step_size,
 )
-from exactring.numerics.optimizer.tensor_rates import choose_tensor_rates
+from exactring.numerics.optimizers.tensor_rates import choose_tensor_rates
 
 GRADIENT_FRACTION = 28  # of the mean gradient, when the batch size is a power of two
 GRADIENT_LIMIT = 255 << 23

@@ -25,15 +25,15 @@ from exactring.kernels.signatures import (
     Int64s2D,
     describe_tuple,
 )
-from exactring.numerics.optimizer.adamw import (
+from exactring.numerics.optimizers.adamw import (
     COEFFICIENT_COUNT,
     MAX_STREAMING_MASTER_LIMIT,
     STREAMING_LANE_COUNT,
     update_vector,
     update_vector_streaming,
 )
-from exactring.numerics.optimizer.coefficients import Coefficients
-from exactring.numerics.optimizer.monotonic import NO_BOUNDS
+from exactring.numerics.optimizers.coefficients import Coefficients
+from exactring.numerics.optimizers.monotonic import NO_BOUNDS
 
 # Columns of the placement table, which has one row for each chunk. Offsets count int32 words.
 PLACEMENT_COLUMN_COUNT = 8

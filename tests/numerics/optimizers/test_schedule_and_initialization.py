@@ -7,8 +7,8 @@ import pytest
 
 from exactring.job.layout import Layout
 from exactring.job.spec import OptimizerSpec
-from exactring.numerics.optimizer.initialization import initialize_master
-from exactring.numerics.optimizer.schedule import (
+from exactring.numerics.optimizers.initialization import initialize_master
+from exactring.numerics.optimizers.schedule import (
     RATE_FRACTION,
     compute_learning_rate,
     compute_step_size,

@@ -11,9 +11,9 @@ from exactring.job.arrays import MAX_SAMPLE_WEIGHT, UNIT_SAMPLE_WEIGHT
 from exactring.job.layout import Layout
 from exactring.job.spec import OptimizerSpec
 from exactring.numerics.model.statistics import get_statistic_count
-from exactring.numerics.optimizer.coefficients import get_total_limit
-from exactring.numerics.optimizer.quantization import get_master_limit
-from exactring.numerics.optimizer.schedule import RATE_FRACTION, compute_learning_rate
+from exactring.numerics.optimizers.coefficients import get_total_limit
+from exactring.numerics.optimizers.quantization import get_master_limit
+from exactring.numerics.optimizers.schedule import RATE_FRACTION, compute_learning_rate
 from exactring.numerics.step_summary import summarize_step
 from tests.support.held_states import (
     apply_totals,
