@@ -28,7 +28,7 @@ from exactring.compat.dispatch import prepare_dataset
 from exactring.errors import MismatchError
 from exactring.ingest.options import Dialect, PrepareOptions, convert_to_builtin
 from exactring.ingest.prepare import PrepareResult
-from exactring.ingest.sources.listing import Inputs
+from exactring.ingest.sources.listing import Inputs, select_snapshot
 from exactring.object_store import parse_path
 from exactring.replay.result import ReplayResult
 from exactring.saved_state.sources import Step, open_saved_run
@@ -76,14 +76,22 @@ def prepare(
     *,
     label: str | PrepareOptions,
     dialect: Dialect | None = None,
+    snapshot: int | str | None = None,
     workers: int | None = None,
 ) -> PrepareResult:
     """Encode inputs as a dataset. label is the label column's name, or all the column options.
 
-    inputs is a path, an Arrow table or a data frame, or a sequence of those.
+    inputs is a path, an Arrow table or a data frame, or a sequence of those. snapshot is the
+    version of the Delta Lake table or the snapshot ID of the Iceberg table among them.
     """
     options = PrepareOptions(label=label) if isinstance(label, str) else label
-    return prepare_dataset(inputs, output_directory, options, dialect, convert_to_builtin(workers))
+    return prepare_dataset(
+        select_snapshot(inputs, snapshot),
+        output_directory,
+        options,
+        dialect,
+        convert_to_builtin(workers),
+    )
 
 
 @_use_default_decimal_context()
@@ -225,6 +233,7 @@ def evaluate(
     inputs: Inputs,
     *,
     dialect: Dialect | None = None,
+    snapshot: int | str | None = None,
     allow_unknown: Sequence[str] = (),
     missing_values: Sequence[str] = (),
     credentials: PathName | None = None,
@@ -242,7 +251,7 @@ def evaluate(
         nullcontext() if against is None else load_model(against, credentials=credentials) as other,
     ):
         return model.evaluate(
-            inputs,
+            select_snapshot(inputs, snapshot),
             dialect=dialect,
             allow_unknown=allow_unknown,
             missing_values=missing_values,
@@ -258,6 +267,7 @@ def predict(
     inputs: Inputs,
     *,
     dialect: Dialect | None = None,
+    snapshot: int | str | None = None,
     allow_unknown: Sequence[str] = (),
     missing_values: Sequence[str] = (),
     credentials: PathName | None = None,
@@ -266,7 +276,10 @@ def predict(
     """Return one probability for each row of inputs, in order. run may also be a bundle."""
     with load_model(run, step=step, credentials=credentials) as model:
         return model.predict(
-            inputs, dialect=dialect, allow_unknown=allow_unknown, missing_values=missing_values
+            select_snapshot(inputs, snapshot),
+            dialect=dialect,
+            allow_unknown=allow_unknown,
+            missing_values=missing_values,
         )
 
 

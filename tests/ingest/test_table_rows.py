@@ -92,7 +92,11 @@ def test_table_format_is_refused_from_any_path(preparer, monkeypatch, marker, na
     (link := preparer.directory / "link").symlink_to(root / named)
     monkeypatch.chdir(root / "data/year=2024")
     for path in (root / named, root.parent, link, "a.parquet"):
-        with pytest.raises(InputError, match=f"belongs to the {name} table"):
+        # From its root, such a table is opened, and this one has invalid metadata.
+        is_opened = name != "Hudi" and not named and path in (root, link)
+        with pytest.raises(
+            InputError, match=f"{'cannot read' if is_opened else 'belongs to'} the {name} table"
+        ):
             preparer.prepare_inputs(path)
 
 

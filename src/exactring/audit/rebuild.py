@@ -14,6 +14,7 @@ from exactring.errors import InputError, MismatchError
 from exactring.ingest.dataset_output import check_dataset_output
 from exactring.ingest.options import Dialect
 from exactring.ingest.rebuild.claims import Claims, FalseLineageError, decode_options
+from exactring.ingest.rebuild.input_files import list_input_files
 from exactring.ingest.rebuild.pairing import MAX_PAIRING_COUNT, Pairing, SourceMatcher
 from exactring.ingest.rebuild.verifier import RebuildVerifier, list_attempts
 from exactring.ingest.sources.listing import Inputs
@@ -34,7 +35,12 @@ class _Failure(NamedTuple):
 
 
 def rebuild_dataset(
-    bundle_directory: Path, inputs: Inputs, output_directory: Path, worker_count: int | None = None
+    bundle_directory: Path,
+    inputs: Inputs,
+    output_directory: Path,
+    worker_count: int | None = None,
+    *,
+    snapshot: int | str | None = None,
 ) -> RebuildResult:
     """Repeat the `prepare` of the bundle's lineage, on the files of inputs that have its hashes.
 
@@ -46,7 +52,8 @@ def rebuild_dataset(
     lineage, excluded = claims.lineage, claims.excluded
     # Without excluded records no other file is accepted, but cell hashes can name the difference.
     is_editable = excluded.included_count < excluded.record_count or bool(lineage.cell_hashes)
-    matcher, messages = SourceMatcher(lineage.sources, inputs, is_editable), list[str]()
+    files = list_input_files(inputs, lineage.snapshots, snapshot)
+    matcher, messages = SourceMatcher(lineage.sources, files, is_editable), list[str]()
     for pairing in matcher.list_pairings():
         edited = [item.record for item in pairing if not item.is_identical]
         is_incomplete = any(item.record.included_count for item in pairing if not item.source)
@@ -167,4 +174,5 @@ def _describe_absent(lineage: DatasetLineage, absent: list[SourceRecord]) -> str
     return (
         f"{len(absent)} of {len(lineage.sources)} source files are absent or altered: "
         f"no input has SHA-256 {absent[0].sha256} of {absent[0].name!r}"
+        f"{' with its deletions' * bool(lineage.snapshots)}"
     )

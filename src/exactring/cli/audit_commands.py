@@ -19,6 +19,7 @@ from exactring.cli.data_commands import (
     HeaderRowsOption,
     MissingValueOption,
     SeparatorOption,
+    SnapshotOption,
     build_dialect,
 )
 from exactring.cli.output import print_json, print_result, print_table
@@ -31,7 +32,7 @@ if TYPE_CHECKING:
 
 BundleArgument = Annotated[Path, Argument(metavar="BUNDLE", help="The output of `export`.")]
 InputsArgument = Annotated[
-    list[Path], Argument(metavar="FILE_OR_DIR...", help="Parquet or CSV, as for `prepare`.")
+    list[Path], Argument(metavar="FILE_OR_DIR...", help="Files or tables, as for `prepare`.")
 ]
 PublicKeysOption = Annotated[
     list[Path] | None,
@@ -117,7 +118,7 @@ def _print_unchained_exclusions(bundle: Path, step: int) -> None:
 def run_rebuild(
     bundle: BundleArgument,
     inputs: Annotated[
-        list[Path], Argument(metavar="FILE_OR_DIR...", help="The source files, in any order.")
+        list[Path], Argument(metavar="FILE_OR_DIR...", help="The source files or tables.")
     ],
     output_directory: Annotated[
         Path, Option("--output", metavar="DATASET", help="The directory to create.")
@@ -125,12 +126,13 @@ def run_rebuild(
     worker_count: Annotated[
         int | None, Option("--workers", metavar="N", help="Threads; default: up to 16.")
     ] = None,
+    snapshot: SnapshotOption = None,
     as_json: options.JsonOption = False,
 ) -> None:
     """Prepare a bundle's dataset again from its source files, with the recorded options."""
     from exactring.audit.rebuild import rebuild_dataset
 
-    result = rebuild_dataset(bundle, inputs, output_directory, worker_count)
+    result = rebuild_dataset(bundle, inputs, output_directory, worker_count, snapshot=snapshot)
     summary = {
         "record_count": result.manifest.record_count,
         "dataset_hash": result.dataset_hash,
@@ -211,12 +213,14 @@ def run_evaluate(
     footer_rows: FooterRowsOption = None,
     encoding: EncodingOption = "utf-8",
     column_names: ColumnNamesOption = None,
+    snapshot: SnapshotOption = None,
     allow_unknown: AllowUnknownOption = None,
     missing_value: MissingValueOption = None,
     credentials: options.CredentialsOption = None,
     as_json: options.JsonOption = False,
 ) -> None:
     """Print AUC, log loss, Brier score and KS statistic of the saved model on labelled rows."""
+    from exactring.ingest.sources.listing import select_snapshot
     from exactring.saved_state.sources import open_saved_run
     from exactring.scoring.prediction import Model
 
@@ -230,7 +234,7 @@ def run_evaluate(
         else Model(open_saved_run(against, credentials), thread_count) as other,
     ):
         metrics, _ = model.evaluate(
-            inputs,
+            select_snapshot(inputs, snapshot),
             dialect=dialect,
             allow_unknown=allow_unknown or (),
             missing_values=missing_value or (),
@@ -278,6 +282,7 @@ def run_predict(
     footer_rows: FooterRowsOption = None,
     encoding: EncodingOption = "utf-8",
     column_names: ColumnNamesOption = None,
+    snapshot: SnapshotOption = None,
     allow_unknown: AllowUnknownOption = None,
     missing_value: MissingValueOption = None,
     credentials: options.CredentialsOption = None,
@@ -299,6 +304,7 @@ def run_predict(
             key_names=key_names or (),
             reason_count=reason_count,
             dialect=dialect,
+            snapshot=snapshot,
             allow_unknown=allow_unknown or (),
             missing_values=missing_value or (),
         )

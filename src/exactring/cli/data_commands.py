@@ -61,6 +61,9 @@ MissingValueOption = Annotated[
 AllowUnknownOption = Annotated[
     Texts, _declare_option("--allow-unknown", "COLUMN", "Accept values that training never saw.")
 ]
+SnapshotOption = Annotated[
+    str | None, _declare_option("--snapshot", "ID", "Delta Lake version or Iceberg snapshot.")
+]
 
 
 def build_dialect(
@@ -85,7 +88,9 @@ def build_dialect(
 
 
 def run_prepare(
-    inputs: Annotated[list[Path], Argument(metavar="FILE_OR_DIR...", help="Parquet or CSV.")],
+    inputs: Annotated[
+        list[Path], Argument(metavar="FILE_OR_DIR...", help="Parquet, CSV, Delta Lake or Iceberg.")
+    ],
     output: Annotated[Path, _declare_option("--output", "DATASET", "The directory to create.")],
     label: Annotated[
         str | None,
@@ -170,12 +175,13 @@ def run_prepare(
     footer_rows: FooterRowsOption = None,
     encoding: EncodingOption = "utf-8",
     column_names: ColumnNamesOption = None,
+    snapshot: SnapshotOption = None,
     workers: Annotated[
         int | None, _declare_option("--workers", "N", "Threads; default: up to 16.")
     ] = None,
     as_json: JsonOption = False,
 ) -> None:
-    """Encode Parquet or CSV files as a dataset, and print the inferred column types."""
+    """Encode files or tables as a dataset, and print the inferred column types."""
     removes_quotes = unquotes_exclusion_files(
         reader_version, format_version, preprocessing is not None
     )
@@ -211,7 +217,9 @@ def run_prepare(
     dialect = dataclasses.replace(dialect, reader_version=reader_version)
     with shorten_imports():
         from exactring.compat.dispatch import prepare_dataset
+        from exactring.ingest.sources.listing import select_snapshot
 
+    inputs = select_snapshot(inputs, snapshot)
     _print_dataset(prepare_dataset(inputs, output, options, dialect, workers), as_json)
 
 
@@ -334,6 +342,8 @@ def _print_dataset(result: "PrepareResult", as_json: bool) -> None:
     }
     if labels := manifest.preprocessing.negative_labels:
         summary["negative_labels"] = list(labels)
+    if result.snapshots:
+        summary["snapshot"] = ", ".join(item.snapshot_id for item in result.snapshots)
     if as_json:
         summary |= {"exclusion_counts": result.exclusion_counts} if result.exclusion_counts else {}
         print_json({"columns": columns, **summary, "warnings": result.warnings})

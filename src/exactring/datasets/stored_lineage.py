@@ -2,7 +2,7 @@
 
 import re
 from pathlib import Path
-from typing import Any, Literal
+from typing import Any
 
 import msgspec
 
@@ -40,9 +40,10 @@ class RangeHashes(msgspec.Struct, frozen=True, kw_only=True):
 class TableSnapshot(msgspec.Struct, frozen=True, kw_only=True):
     """A version of a table, which provided source_count sources from first_source on."""
 
-    format: Literal["delta", "iceberg"]
+    format: str  # delta or iceberg
     location: str
     snapshot_id: str
+    schema_id: int | None = None  # of Iceberg
     first_source: Index
     source_count: Index
 
@@ -51,6 +52,7 @@ class SourceRecord(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True
     name: str
     byte_count: int | None = None  # of a file
     sha256: str | None = None  # of a file
+    deleted_count: Index = 0  # the rows of the file that its snapshot deletes
     row_count: Index | None = None  # before format 4, only of an in-memory table
     records: tuple[Index, Index] | None = None  # format 4: the range of its global indices
     included_count: Index | None = None  # format 4

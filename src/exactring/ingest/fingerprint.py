@@ -18,6 +18,7 @@ def compute_fingerprint(sources: Sequence[Source], settings: object) -> str | No
             str(source.path.absolute()),
             source.version if isinstance(source.version, tuple) else repr(source.path.stat()),
             source.partition_values,
+            source.snapshot_file,
         )
         for source in sources
     ]

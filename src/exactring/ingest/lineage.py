@@ -2,6 +2,7 @@
 
 import dataclasses
 import hashlib
+import itertools
 import json
 import numbers
 from collections.abc import Iterable, Mapping, Sequence
@@ -15,11 +16,12 @@ from exactring.datasets.stored_lineage import (
     LINEAGE_NAME,
     DatasetLineage,
     SourceRecord,
+    TableSnapshot,
     redact_source,
 )
 from exactring.ingest.options import ColumnFilter, Dialect, PrepareOptions
 from exactring.ingest.sources.file_hashes import SourceHasher
-from exactring.ingest.sources.listing import Inputs, list_sources
+from exactring.ingest.sources.listing import Inputs, Source, list_sources
 from exactring.system.files import write_durably
 
 
@@ -35,6 +37,22 @@ def build_lineage(
         options=vars(options) | {"excluded_filters": filters, "lifted_exclusions": lifted},
         dialect=dataclasses.asdict(dialect),
     )
+
+
+def list_snapshots(sources: Sequence[Source]) -> tuple[TableSnapshot, ...]:
+    snapshots, first_source = [], 0
+    for snapshot, group in itertools.groupby(
+        source.snapshot_file.snapshot if source.snapshot_file else None for source in sources
+    ):
+        source_count = len(list(group))
+        if snapshot:
+            names = "format", "location", "snapshot_id", "schema_id"
+            fields = {name: getattr(snapshot, name) for name in names}
+            snapshots.append(
+                TableSnapshot(**fields, first_source=first_source, source_count=source_count)
+            )
+        first_source += source_count
+    return tuple(snapshots)
 
 
 def write_lineage(directory: Path, lineage: DatasetLineage) -> None:

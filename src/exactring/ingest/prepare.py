@@ -17,6 +17,7 @@ from exactring.datasets.manifest import Manifest, hash_manifest
 from exactring.datasets.package import write_dataset_checksums
 from exactring.datasets.parts import PART_NAME_PATTERN
 from exactring.datasets.stored_keys import ExclusionCount
+from exactring.datasets.stored_lineage import TableSnapshot
 from exactring.engines.engine import Engine
 from exactring.engines.parallel import OrderedPool
 from exactring.engines.task_runner import TaskRunner
@@ -34,7 +35,7 @@ from exactring.ingest.keys.accounting import (
 )
 from exactring.ingest.keys.evidence import list_retained_records
 from exactring.ingest.keys.plan import list_compared_columns
-from exactring.ingest.lineage import build_lineage, write_lineage
+from exactring.ingest.lineage import build_lineage, list_snapshots, write_lineage
 from exactring.ingest.options import Dialect, PrepareOptions
 from exactring.ingest.parent import ParentPackage
 from exactring.ingest.part_owners import read_part_owner
@@ -60,6 +61,7 @@ class PrepareResult(NamedTuple):
     package_hash: str = ""
     exclusion_counts: tuple[ExclusionCount, ...] = ()
     source_names: tuple[str, ...] = ()  # in the order of each of exclusion_counts
+    snapshots: tuple[TableSnapshot, ...] = ()
 
 
 def prepare_dataset(
@@ -143,6 +145,7 @@ def prepare_dataset(
 
         dataset_hash = hash_manifest(manifest)
         lineage = build_lineage(dataset_hash, hashes.sources, options, dialect)
+        lineage = replace(lineage, snapshots=list_snapshots(sources))
         if rebuild:
             rebuild.check_dataset(directory, manifest, list_retained_records(evidence))
             copy_dataset_exclusions(rebuild.get_carried_exclusions(), directory)
@@ -164,6 +167,7 @@ def prepare_dataset(
             write_dataset_checksums(directory),
             lineage.exclusion_counts,
             tuple(source.name for source in read_plan.sources),
+            lineage.snapshots,
         )
 
 

@@ -15,7 +15,7 @@ import pyarrow.parquet
 from exactring.errors import InputError
 from exactring.ingest.options import Dialect, normalize_name
 from exactring.ingest.sources.chunk import Column
-from exactring.ingest.sources.listing import list_sources
+from exactring.ingest.sources.listing import list_sources, select_snapshot
 from exactring.ingest.sources.stored_fields import find_stored_fields
 from exactring.saved_state.outputs import check_output_file, spool_output_file
 from exactring.scoring.prediction import Model
@@ -41,6 +41,7 @@ def write_predictions(
     key_names: Sequence[str] = (),
     reason_count: int = 0,
     dialect: Dialect | None = None,
+    snapshot: int | str | None = None,
     allow_unknown: Sequence[str] = (),
     missing_values: Sequence[str] = (),
 ) -> Prediction:
@@ -59,7 +60,7 @@ def write_predictions(
         "weights_hash": model.weights_hash,
         "package_hash": model.package_hash,
     }
-    sources = list_sources(input_paths, _logger.warning)
+    sources = list_sources(select_snapshot(input_paths, snapshot), _logger.warning)
     fields = {} if is_csv else find_stored_fields(sources, [*map(normalize_name, key_names)])
     options = {"dialect": dialect, "allow_unknown": allow_unknown, "stored_fields": fields}
     options["missing_values"] = missing_values

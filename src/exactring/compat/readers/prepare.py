@@ -92,6 +92,11 @@ def prepare_dataset(
     dialect = resolve_dialect(dialect, options)
     warnings: set[str] = set()
     sources = list_sources(inputs, warnings.add)
+    if any(source.snapshot_file for source in sources):
+        raise InputError(
+            "a Delta Lake or Iceberg table cannot be read with an earlier --reader-version or "
+            "--format-version, whose lineage records no snapshot"
+        )
     stored = (
         None if options.preprocessing is None else StoredFeatures(parse_path(options.preprocessing))
     )

@@ -27,6 +27,7 @@ from exactring.ingest.rebuild.record_indices import (
 from exactring.ingest.sources.arrow_types import is_byte_type
 from exactring.ingest.sources.chunk import Chunk, Mask
 from exactring.ingest.sources.file_hashes import SourceHasher, get_file_size
+from exactring.ingest.sources.source_reader import get_reader
 from exactring.ingest.values.numbers import parse_numbers
 from exactring.object_store import S3Path
 
@@ -151,7 +152,7 @@ class SplitHasher:
             return hasher.build_tree()
 
         request = dataclasses.replace(plan.build_request(), ignored_columns=frozenset())
-        if source.format != "csv":  # there, the other columns decide which lines are records
+        if get_reader(source).is_columnar:
             used_names = frozenset(_list_used_names(plan) - {plan.label})
             request = dataclasses.replace(request, required_columns=(), ignored_columns=used_names)
         cells, chunks = CellTree(), read_chunks(plan, split, request)

@@ -51,7 +51,7 @@ def check_duplicate_files(
     sources: Sequence[Source], label: str, dialect: Dialect, rules: ValueRules, pool: OrderedPool
 ) -> None:
     """Raise InputError if two files of one partition have rows, and equal bytes or values."""
-    files = [source for source in sources if source.table is None]
+    files = [source for source in sources if source.table is None and not source.snapshot_file]
     files = list(itertools.chain(*_group_files(files, [True] * len(files))))
     comparison = _RowComparison(label, dialect, rules, pool)
     for pairs in (

@@ -21,11 +21,11 @@ from exactring.engines.parallel import OrderedPool
 from exactring.ingest.plan.notation_decisions import NotationDecider
 from exactring.ingest.plan.notation_evidence import NotationEvidence, gather_notation_evidence
 from exactring.ingest.plan.read_plan import ColumnRoles, PlannedNotation, ReadPlan, Split
-from exactring.ingest.plan.split_reader import PARQUET_READ_AHEAD_SHARE, list_loaders, locate_chunks
+from exactring.ingest.plan.split_reader import list_loaders, locate_chunks
 from exactring.ingest.sources.chunk import Chunk, convert_to_mask
 from exactring.ingest.sources.listing import Source
 from exactring.ingest.sources.request import ReadRequest
-from exactring.ingest.sources.source_reader import add_partition_columns
+from exactring.ingest.sources.source_reader import add_partition_columns, get_reader
 from exactring.ingest.values.key_shapes import (
     FRACTION_SHAPE,
     UNAMBIGUOUS_SHAPES,
@@ -157,8 +157,8 @@ def _read_evidence(
         for index in range(first_source_index, len(plan.sources))
         for load in list_loaders(plan, Split(source_index=index), request, pool.worker_count > 1)
     )
-    has_parquet = any(source.format == "parquet" for source in plan.sources)
-    count = math.ceil(pool.worker_count * (PARQUET_READ_AHEAD_SHARE if has_parquet else 1))
+    share = min((get_reader(source).read_ahead_share for source in plan.sources), default=1)
+    count = math.ceil(pool.worker_count * share)
     loaded, first_index = pool.map_items(load_item, loaders, count), 0
     for index, items in itertools.groupby(loaded, operator.itemgetter(0)):
         split = Split(source_index=index, first_index=first_index)

@@ -9,7 +9,7 @@ from msgspec import Struct, field
 from exactring.datasets.manifest import ColumnKind, ValueRules
 from exactring.datasets.stored_schema import StoredSchema
 from exactring.ingest.options import Dialect, normalize_name
-from exactring.ingest.sources.csv.reader import ByteRange
+from exactring.ingest.sources.layout import ByteRange
 from exactring.ingest.sources.listing import Source, Warn
 from exactring.ingest.sources.request import ReadRequest
 from exactring.ingest.values.key_shapes import ZERO_FRACTION_SHAPE

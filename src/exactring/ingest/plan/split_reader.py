@@ -17,13 +17,11 @@ from exactring.ingest.sources.chunk import Chunk, Mask, ReadCursor
 from exactring.ingest.sources.csv.summary_rows import SummaryFinder
 from exactring.ingest.sources.listing import Warn
 from exactring.ingest.sources.request import ReadRequest
-from exactring.ingest.sources.source_reader import add_partition_columns, split_source
+from exactring.ingest.sources.source_reader import add_partition_columns, get_reader, split_source
 
 SelectRows = Callable[[Chunk], Mask]  # returns the included rows, and refuses no cell
 
 _RELEASE_INTERVAL_BLOCKS = 4
-# A Parquet chunk is several times as large as a CSV block, and its consumer holds more.
-PARQUET_READ_AHEAD_SHARE = 0.25
 
 
 def read_split(
@@ -60,8 +58,7 @@ def read_included_rows(
 ) -> Iterator[Chunk]:
     """Yield each chunk of a split without its excluded rows, and with at least these columns."""
     split, request = plan.splits[index], plan.build_request()
-    # In a CSV file, the other columns decide which lines are records.
-    if plan.sources[split.source_index].format != "csv":
+    if get_reader(plan.sources[split.source_index]).is_columnar:
         required = {*names, *plan.roles.keys, *plan.roles.compared, *filter(None, [plan.label])}
         request = replace(
             request,
@@ -75,11 +72,11 @@ def read_included_rows(
 
 
 def read_chunks(plan: ReadPlan, split: Split, request: ReadRequest) -> Iterator[Chunk]:
-    is_parquet = plan.sources[split.source_index].format == "parquet"
+    share = get_reader(plan.sources[split.source_index]).read_ahead_share
     # All tasks wait for the first rows.
     use_threads = count_task_threads() > 1 or request.max_batch_row_count is not None
     loaders = list_loaders(plan, split, request, use_threads)
-    loaded = map_chunks(operator.call, loaders, PARQUET_READ_AHEAD_SHARE if is_parquet else 1)
+    loaded = map_chunks(operator.call, loaders, share)
     return locate_chunks(plan, split, loaded)
 
 

@@ -1,7 +1,6 @@
 """Dividing the sources into splits: runs of Parquet row groups, and byte ranges of CSV files."""
 
 import itertools
-import re
 from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import replace as replace_fields
 from typing import NamedTuple
@@ -15,23 +14,14 @@ from exactring.ingest.dataset_output import is_io_error
 from exactring.ingest.options import normalize_name
 from exactring.ingest.plan.read_plan import ReadPlan, Split
 from exactring.ingest.plan.split_reader import list_loaders
-from exactring.ingest.sources.arrow_reader import read_arrow_layout
-from exactring.ingest.sources.arrow_types import may_hold_text
 from exactring.ingest.sources.csv.blocks import (
     UnclosedQuoteError,
-    has_byte_offsets,
-    open_byte_range,
 )
-from exactring.ingest.sources.csv.reader import ByteRange, CsvHead, read_csv_head
 from exactring.ingest.sources.csv.summary_rows import ProbeSums, encode_sums_as_state, sum_probes
-from exactring.ingest.sources.data_frames import find_range_index
-from exactring.ingest.sources.listing import Source
+from exactring.ingest.sources.source_reader import get_reader
 
 PARQUET_SPLIT_BYTES = 128 << 20  # before compression
 CSV_SPLIT_BYTES = 1 << 30  # larger, because all ranges of a file but its last are parsed twice
-_LINE_SEARCH_BYTES = 1 << 16
-# A line feed without an adjacent blank line, which marks the next line as a heading or a note.
-_RANGE_BOUNDARY = re.compile(rb"\S[ \t\r]*\n(?=[ \t]*\S)")
 
 
 class SourceLayout(Struct, frozen=True, kw_only=True):
@@ -57,32 +47,21 @@ def read_layout(plan: ReadPlan, source_index: int) -> SourceLayout | None:
     """Return None if the source certainly has no rows."""
     source, warnings, index_names = plan.sources[source_index], list[str](), set[str]()
     request = replace_fields(plan.build_request(warnings.append), report_index=index_names.add)
-    whole, separator, typed_names = Split(source_index=source_index), None, set[str]()
-    range_index_name = None
-    if source.format == "csv":
-        if (head := read_csv_head(source, request)) is None:
-            return None
-        selection = request.select_columns(source, head.header.names)
-        ranges = _guess_ranges(source, head) if has_byte_offsets(source, plan.dialect) else []
-        splits = [replace(whole, byte_range=item) for item in ranges] or [whole]
-        separator = head.header.separator
-    elif layout := read_arrow_layout(source, request):
-        selection, schema, groups = layout
-        splits = list(_join_row_groups(whole, groups))
-        if index := find_range_index(schema, sum(row_count for row_count, _ in groups)):
-            range_index_name = normalize_name(index.name)
-        typed_names = {normalize_name(x.name) for x in schema if not may_hold_text(x.type)}
-    else:
+    if (layout := get_reader(source).read_layout(source, request)) is None:
         return None
+    whole, selection = Split(source_index=source_index), layout.selection
+    splits = list(_join_row_groups(whole, layout.row_groups))
+    if layout.cut_ranges:
+        splits = [replace(whole, byte_range=item) for item in layout.cut_ranges(CSV_SPLIT_BYTES)]
     names = frozenset([*selection.positions, *map(normalize_name, source.partition_values)])
     return SourceLayout(
-        splits=splits,
-        separator=separator,
+        splits=splits or [whole],
+        separator=layout.separator,
         spellings=selection.spellings,
         read_names=names,
-        text_typed_names=names - typed_names,
+        text_typed_names=names - layout.typed_names,
         index_names=frozenset(index_names),
-        range_index_name=range_index_name,
+        range_index_name=layout.range_index_name,
         warnings=warnings,
     )
 
@@ -128,25 +107,6 @@ def _join_row_groups(whole: Split, groups: Sequence[tuple[int, int]]) -> Iterato
         if row_count > 0 and (byte_count >= PARQUET_SPLIT_BYTES or stop_group == len(groups)):
             yield replace(whole, row_count=row_count, stop_group=stop_group)
             row_count = byte_count = 0
-
-
-def _guess_ranges(source: Source, head: CsvHead) -> list[ByteRange]:
-    """Cut after line feeds, which may be inside quotes. Return no range for a small file."""
-    size, starts = source.path.stat().st_size, [head.header_size]
-    range_count = (size - head.header_size) // CSV_SPLIT_BYTES
-    for index in range(1, range_count):
-        offset = head.header_size + (size - head.header_size) * index // range_count
-        offset -= 2  # so that a line whose CR LF ends at that offset matches
-        with open_byte_range(source, offset, min(size, offset + _LINE_SEARCH_BYTES)) as stream:
-            boundary = _RANGE_BOUNDARY.search(stream.read(_LINE_SEARCH_BYTES))
-        if boundary and offset + boundary.end() > starts[-1]:
-            starts.append(offset + boundary.end())
-    # Until count_csv_rows sets it, first_line only tells the first range from the others.
-    return [
-        ByteRange(start, stop, head.rest.first_line + index, stop == size)
-        for index, (start, stop) in enumerate(itertools.pairwise([*starts, size]))
-        if len(starts) > 1
-    ]
 
 
 def _count_range(plan: ReadPlan, split: Split) -> _RangeCounts | bool:

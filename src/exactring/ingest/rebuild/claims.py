@@ -112,6 +112,8 @@ def describe_substitute(item: PairedSource, finding: str) -> str:
     start = (
         f"no input has SHA-256 {item.record.sha256} of {item.record.name!r}, so it is not proved"
     )
+    if item.source and item.source.snapshot_file:
+        start = f"this snapshot rewrote {item.record.name!r} or deletes other rows of it"
     if item.source is None:
         return f"{start}; the dataset includes none of its records"
     return f"{start}; {item.source.name} {finding}"
@@ -138,9 +140,10 @@ def build_retained_error(column: str, index: int, is_skipped: bool) -> FalseLine
 
 
 def build_unerased_error(source: Source, sha256: str | None) -> MismatchError:
+    deletions = " and the recorded deletions" * bool(source.snapshot_file)
     return MismatchError(
-        f"{source.name} does not have SHA-256 {sha256}, although `prepare` excluded none of its "
-        "records"
+        f"{source.name} does not have SHA-256 {sha256}{deletions}, although `prepare` excluded "
+        "none of its records"
     )
 
 

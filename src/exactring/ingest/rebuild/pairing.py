@@ -2,7 +2,6 @@
 
 import dataclasses
 import itertools
-import os
 from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from pathlib import Path
@@ -12,13 +11,9 @@ from exactring.datasets.stored_lineage import LINEAGE_NAME, SourceRecord, redact
 from exactring.errors import MismatchError
 from exactring.ingest.sources.file_hashes import SourceHasher, get_file_size
 from exactring.ingest.sources.listing import (
-    Inputs,
     Source,
-    is_table_file,
-    list_all_files,
     restore_name,
 )
-from exactring.object_store import parse_path
 from exactring.system.resources import count_available_cores
 
 # A lineage hides partition values, so several files may fit, and each choice costs a `prepare`.
@@ -28,7 +23,7 @@ MAX_PAIRING_COUNT = 32
 class PairedSource(NamedTuple):
     record: SourceRecord
     source: Source | None  # None if the file was deleted
-    is_identical: bool  # whether source has the recorded SHA-256
+    is_identical: bool  # whether source has the recorded SHA-256 and deleted_count
 
 
 Pairing = list[PairedSource]  # in the order of the lineage
@@ -36,17 +31,18 @@ _Choice = dict[int, int]  # by the index of a record, that of a file
 
 
 class SourceMatcher:
-    def __init__(self, records: Sequence[SourceRecord], inputs: Inputs, is_editable: bool) -> None:
-        """With is_editable, a file with another hash may stand for a record."""
-        paths = list(map(parse_path, [inputs] if isinstance(inputs, str | os.PathLike) else inputs))
-        files = {item.name: item for path in paths for item in list_all_files(path)}
-        named, byte_counts = set(map(str, paths)), {record.byte_count for record in records}
-        tables = {name for name, item in files.items() if name in named or is_table_file(item)}
+    def __init__(
+        self,
+        records: Sequence[SourceRecord],
+        files: Sequence[tuple[Source, bool]],
+        is_editable: bool,
+    ) -> None:
+        """files is of list_input_files. With is_editable, another hash may stand for a record."""
+        byte_counts = {record.byte_count for record in records}
+        tables = {item.name for item, is_table in files if is_table}
         self._records = records
         self._files = [
-            item
-            for name, item in files.items()
-            if name in tables or get_file_size(item) in byte_counts
+            item for item, is_table in files if is_table or get_file_size(item) in byte_counts
         ]
         with SourceHasher(self._files, count_available_cores()) as hasher:
             self._actual = list(map(redact_source, hasher.list_records()))
@@ -162,7 +158,7 @@ class SourceMatcher:
         if file_index is None:
             return PairedSource(record, None, False)
         source, actual = self._files[file_index], self._actual[file_index]
-        if actual.sha256 != record.sha256:
+        if (actual.sha256, actual.deleted_count) != (record.sha256, record.deleted_count):
             return PairedSource(record, source, False)
         if actual.byte_count != record.byte_count:
             raise MismatchError(

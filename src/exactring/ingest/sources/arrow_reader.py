@@ -12,13 +12,15 @@ import pyarrow.parquet as pq
 
 from exactring.errors import InputError
 from exactring.ingest.options import normalize_name
-from exactring.ingest.sources.arrow_types import apply_logical_type, has_text_type
+from exactring.ingest.sources.arrow_types import apply_logical_type, has_text_type, may_hold_text
 from exactring.ingest.sources.chunk import Chunk
 from exactring.ingest.sources.data_frames import RangeIndex, find_range_index, list_index_names
-from exactring.ingest.sources.listing import Source
+from exactring.ingest.sources.layout import FileLayout, Span
 from exactring.ingest.sources.request import ReadRequest, Selection
+from exactring.ingest.sources.source import Source
 from exactring.ingest.sources.typed_summaries import describe_last_rows
 from exactring.ingest.values.periods import format_periods, get_period_frequency
+from exactring.job.arrays import Int64Array
 from exactring.object_store import S3Path
 
 # A chunk ends at the first of these limits.
@@ -31,72 +33,83 @@ _READ_BUFFER_BYTES = 1 << 16  # without one, Arrow reads a row group's columns w
 _LOGICAL_TYPES = "UUID", "INTERVAL"
 
 
-class _Columns(NamedTuple):
+class SelectedColumns(NamedTuple):
     selection: Selection
     stored_positions: list[int]  # of the selected columns without range_index, which is the last
     range_index: RangeIndex | None
 
 
 # Each with the Parquet types, by column index, that apply_logical_type converts.
-_Table = tuple[_Columns, pa.Table, dict[int, str | None]]
+LoadedTable = tuple[SelectedColumns, pa.Table, dict[int, str | None]]
 
 
-class _Part(NamedTuple):
+class TablePart(NamedTuple):
+    first_row: int
     row_count: int
-    load_table: Callable[[], _Table]
+    load_table: Callable[[], LoadedTable]
     ends_file: bool = False
+    kept_rows: Int64Array | None = None  # if the table has only these, counted from first_row
 
 
-def split_arrow_source(
-    source: Source,
-    request: ReadRequest,
-    use_threads: bool,
-    first_row: int = 0,
-    stop_group: int | None = None,
+def split_parquet_file(
+    source: Source, request: ReadRequest, span: Span, use_threads: bool
 ) -> Iterator[Callable[[], Chunk]]:
-    """Yield a thread-safe function for each chunk from first_row on, which returns it.
+    select = functools.partial(_select_columns, source, request)
+    return list_loaders(source, request, read_parquet(source, request, span, use_threads, select))
 
-    With use_threads, Arrow's own threads decode the columns of a large Parquet row group. The
-    row groups from stop_group on are not read.
-    """
-    if source.table is None:
-        tables = _read_parquet(source, request, use_threads, first_row, stop_group)
-    else:
-        tables = _slice_table(source, request, first_row)
+
+def split_table(
+    source: Source, request: ReadRequest, span: Span, _use_threads: bool
+) -> Iterator[Callable[[], Chunk]]:
+    return list_loaders(source, request, _slice_table(source, request, span.first_row))
+
+
+def list_loaders(
+    source: Source, request: ReadRequest, parts: Iterable[TablePart]
+) -> Iterator[Callable[[], Chunk]]:
     with _translate_errors(source.name):
-        for row_count, load_table, ends_file in tables:
-            yield functools.partial(
-                _build_chunk, source.name, load_table, first_row + 1, request, ends_file
-            )
-            first_row += row_count
+        for part in parts:
+            yield functools.partial(_build_chunk, source.name, part, request)
 
 
-def read_arrow_layout(
-    source: Source, request: ReadRequest
-) -> tuple[Selection, pa.Schema, list[tuple[int, int]]] | None:
-    """Return the columns, and the row and byte count of each row group. None means no rows."""
-    if source.table is not None:
-        schema, groups = source.table.schema, [(source.table.num_rows, 0)]
-    else:
-        with _translate_errors(source.name), _open_stream(source) as stream:
-            if stream.seek(0, 2) == 0:
-                return None
-            file = _open_parquet(stream, isinstance(source.path, S3Path))
-            items = map(file.metadata.row_group, range(file.num_row_groups))
-            schema, groups = file.schema_arrow, [(x.num_rows, x.total_byte_size) for x in items]
-    row_count = sum(count for count, _ in groups)
-    if row_count == 0:
+def read_parquet_layout(source: Source, request: ReadRequest) -> FileLayout | None:
+    return build_layout(source, request, *read_footer(source))
+
+
+def get_table_layout(source: Source, request: ReadRequest) -> FileLayout | None:
+    assert source.table is not None
+    return build_layout(source, request, source.table.schema, [(source.table.num_rows, 0)])
+
+
+def build_layout(
+    source: Source, request: ReadRequest, schema: pa.Schema, groups: list[tuple[int, int]]
+) -> FileLayout | None:
+    """Return None if groups have no rows."""
+    if (row_count := sum(count for count, _ in groups)) == 0:
         return None
-    return _select_columns(source, request, schema, row_count).selection, schema, groups
+    index = find_range_index(schema, row_count)
+    return FileLayout(
+        _select_columns(source, request, schema, row_count).selection,
+        groups,
+        typed_names=frozenset(normalize_name(x.name) for x in schema if not may_hold_text(x.type)),
+        range_index_name=normalize_name(index.name) if index else None,
+    )
 
 
 def read_parquet_schema(source: Source) -> pa.Schema | None:
     """Return None if the file has no rows."""
+    schema, groups = read_footer(source)
+    return schema if any(count for count, _ in groups) else None
+
+
+def read_footer(source: Source) -> tuple[pa.Schema, list[tuple[int, int]]]:
+    """Return the schema, and the row and byte count of each row group."""
     with _translate_errors(source.name), _open_stream(source) as stream:
         if stream.seek(0, 2) == 0:
-            return None
+            return pa.schema([]), []
         file = _open_parquet(stream, isinstance(source.path, S3Path))
-        return file.schema_arrow if file.metadata.num_rows > 0 else None
+        groups = map(file.metadata.row_group, range(file.num_row_groups))
+        return file.schema_arrow, [(group.num_rows, group.total_byte_size) for group in groups]
 
 
 @contextlib.contextmanager
@@ -107,17 +120,11 @@ def _translate_errors(source_name: str) -> Iterator[None]:
         raise InputError(f"cannot read Parquet file {source_name}: {error}") from error
 
 
-def _build_chunk(
-    source_name: str,
-    load_table: Callable[[], _Table],
-    first_row: int,
-    request: ReadRequest,
-    ends_file: bool,
-) -> Chunk:
+def _build_chunk(source_name: str, part: TablePart, request: ReadRequest) -> Chunk:
     with _translate_errors(source_name):
-        (selection, _, range_index), table, logical_types = load_table()
+        (selection, _, range_index), table, logical_types = part.load_table()
     if range_index is not None:
-        index_cells = range_index.build_cells(first_row - 1, table.num_rows)
+        index_cells = range_index.build_cells(part.first_row, table.num_rows)
         table = table.append_column(range_index.name, index_cells)
     fields, table = table.schema, table.rename_columns(list(selection.positions))
     stored_table = table
@@ -129,9 +136,9 @@ def _build_chunk(
             cells = format_periods(cells, frequency, location)
         table = table.set_column(index, table.column_names[index], cells)
     _check_texts(source_name, table)
-    describe_row = functools.partial(_describe_row, source_name, first_row)
+    describe_row = functools.partial(_describe_row, source_name, part.first_row, part.kept_rows)
     dialect, last_rows = request.dialect, None
-    if ends_file and request.file_rules.finds_typed_summaries and dialect.footer_rows != 0:
+    if part.ends_file and request.file_rules.finds_typed_summaries and dialect.footer_rows != 0:
         with contextlib.suppress(pa.ArrowException):  # its parser names a column of another type
             last_rows = describe_last_rows(table, selection.spellings)
     return Chunk(
@@ -166,9 +173,18 @@ def _open_stream(source: Source) -> Any:
     return pa.OSFile(source.name)  # a path given as text could be taken for a URL
 
 
-def _read_parquet(
-    source: Source, request: ReadRequest, use_threads: bool, first_row: int, stop_group: int | None
-) -> Iterator[_Part]:
+def read_parquet(
+    source: Source,
+    request: ReadRequest,
+    span: Span,
+    use_threads: bool,
+    select_columns: Callable[[pa.Schema, int], SelectedColumns],
+) -> Iterator[TablePart]:
+    """select_columns receives the file's schema and row count.
+
+    With use_threads, Arrow's own threads decode the columns of a large row group.
+    """
+    first_row, stop_group, _ = span
     is_remote = isinstance(source.path, S3Path)
     with _open_stream(source) as stream:
         if stream.seek(0, 2) == 0:
@@ -178,9 +194,9 @@ def _read_parquet(
         header = schema.names
         if metadata.num_rows == 0:
             return
-        columns = _select_columns(source, request, schema, metadata.num_rows)
+        columns = select_columns(schema, metadata.num_rows)
         names = [header[position] for position in columns.stored_positions]
-        logical_types = _list_logical_types(pa.schema(map(schema.field, names)), file.schema)
+        logical_types = list_logical_types(pa.schema(map(schema.field, names)), file.schema)
         groups = list(map(metadata.row_group, range(metadata.num_row_groups)))
         row_bytes = sum(group.total_byte_size for group in groups) / metadata.num_rows
         row_count = _choose_row_count(len(names), row_bytes)
@@ -189,19 +205,19 @@ def _read_parquet(
         first_group = int(np.searchsorted(sizes.cumsum(), first_row, "right"))
         skipped_count = first_row - int(sizes[:first_group].sum())
 
-        def read_group(index: int) -> _Table:
+        def read_group(index: int) -> LoadedTable:
             with _open_stream(source) as own_stream:
                 own_file = _open_parquet(own_stream, is_remote, metadata)
                 table = own_file.read_row_group(index, names, use_threads=False)
             return columns, table.select(names), logical_types
 
-        def wrap_batch(batch: pa.RecordBatch) -> _Table:
+        def wrap_batch(batch: pa.RecordBatch) -> LoadedTable:
             return columns, pa.Table.from_batches([batch.select(names)]), logical_types
 
-        def count_rows(count: int, load_table: Callable[[], _Table]) -> _Part:
+        def count_rows(count: int, load_table: Callable[[], LoadedTable]) -> TablePart:
             nonlocal first_row
             first_row += count
-            return _Part(count, load_table, first_row == metadata.num_rows)
+            return TablePart(first_row - count, count, load_table, first_row == metadata.num_rows)
 
         # A row group of about a chunk's size is decoded by the worker that parses it. Otherwise
         # this thread waits for the slowest column of each batch.
@@ -225,7 +241,7 @@ def _read_parquet(
                         yield count_rows(len(rest), functools.partial(wrap_batch, rest))
 
 
-def _slice_table(source: Source, request: ReadRequest, first_row: int) -> Iterator[_Part]:
+def _slice_table(source: Source, request: ReadRequest, first_row: int) -> Iterator[TablePart]:
     table = source.table
     assert table is not None
     if table.num_rows == 0:
@@ -245,17 +261,17 @@ def _slice_table(source: Source, request: ReadRequest, first_row: int) -> Iterat
         byte_count = table.nbytes
     row_count = _choose_row_count(table.num_columns, byte_count / table.num_rows)
 
-    def slice_rows(start: int) -> _Table:
+    def slice_rows(start: int) -> LoadedTable:
         length = min(row_count, table.num_rows - start)  # a table without columns has no end
-        return columns, table.slice(start, length), _list_logical_types(table.schema, ())
+        return columns, table.slice(start, length), list_logical_types(table.schema, ())
 
     for start in range(first_row, table.num_rows, row_count):
-        yield _Part(row_count, functools.partial(slice_rows, start))
+        yield TablePart(start, row_count, functools.partial(slice_rows, start))
 
 
 def _select_columns(
     source: Source, request: ReadRequest, schema: pa.Schema, row_count: int
-) -> _Columns:
+) -> SelectedColumns:
     """A RangeIndex is a column only if request names it, and no other column has its name."""
     header, index_names = schema.names, list_index_names(schema)
     if range_index := find_range_index(schema, row_count):
@@ -266,17 +282,17 @@ def _select_columns(
     selection = request.select_columns(source, header, index_names)
     positions = [position for position in selection.positions.values() if position < len(schema)]
     if range_index is None or len(positions) == len(selection.positions):
-        return _Columns(selection, positions, None)
+        return SelectedColumns(selection, positions, None)
     if not source.is_data_frame:
         raise InputError(
             f"{source.name} has no column {range_index.name!r}. Only its pandas metadata has such "
             "an index, which is wrong if another tool has sorted the rows; save the data frame "
             "with index=True, or call reset_index() first"
         )
-    return _Columns(selection, positions, range_index)
+    return SelectedColumns(selection, positions, range_index)
 
 
-def _list_logical_types(schema: pa.Schema, parquet_columns: Iterable[Any]) -> dict[int, str | None]:
+def list_logical_types(schema: pa.Schema, parquet_columns: Iterable[Any]) -> dict[int, str | None]:
     names = {
         column.path: str(column.logical_type).upper()
         for column in parquet_columns
@@ -305,5 +321,5 @@ def _check_texts(source_name: str, table: pa.Table) -> None:
                 raise InputError(f"{source_name}: column {name!r}: {error}") from error
 
 
-def _describe_row(source_name: str, first_row: int, row: int) -> str:
-    return f"{source_name}, row {first_row + row}"
+def _describe_row(source_name: str, first_row: int, kept_rows: Int64Array | None, row: int) -> str:
+    return f"{source_name}, row {first_row + (row if kept_rows is None else kept_rows[row]) + 1}"

@@ -10,7 +10,7 @@ import pyarrow.parquet as pq
 from exactring.ingest.options import normalize_name
 from exactring.ingest.sources.arrow_types import apply_logical_type, is_byte_type
 from exactring.ingest.sources.chunk import Chunk
-from exactring.ingest.sources.listing import Source
+from exactring.ingest.sources.source import Source
 
 _UUID_BYTES = 16
 

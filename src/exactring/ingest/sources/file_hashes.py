@@ -11,6 +11,7 @@ import numpy as np
 from exactring.datasets.stored_lineage import SourceRecord
 from exactring.errors import InputError
 from exactring.ingest.sources.listing import Source
+from exactring.ingest.sources.snapshots.reader import read_deleted_rows
 from exactring.system.background import ThreadExecutor
 
 _READ_BYTES = 8 << 20
@@ -41,7 +42,12 @@ class SourceHasher:
         sha256 = source.sha256 or self._hash_file(source)
         source.check_version()
         name = os.fsencode(str(source.path.absolute())).decode(errors="backslashreplace")
-        return SourceRecord(name=name, byte_count=get_file_size(source), sha256=sha256)
+        return SourceRecord(
+            name=name,
+            byte_count=get_file_size(source),
+            sha256=sha256,
+            deleted_count=len(read_deleted_rows(source)),
+        )
 
     def _hash_file(self, source: Source) -> str:
         digest = hashlib.sha256()

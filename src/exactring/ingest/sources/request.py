@@ -8,7 +8,7 @@ from dataclasses import dataclass, field
 from exactring.errors import InputError
 from exactring.ingest.options import Dialect, normalize_name
 from exactring.ingest.sources.file_rules import FileRules
-from exactring.ingest.sources.listing import Source, Warn
+from exactring.ingest.sources.source import Source, Warn
 
 MAX_COLUMN_COUNT = 4096
 _MAX_LISTED_COLUMNS = 60

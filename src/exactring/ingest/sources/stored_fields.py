@@ -1,14 +1,15 @@
 """The Parquet types that a reader converts, but that a copy of their column must keep."""
 
+import operator
 from collections import defaultdict
 from collections.abc import Collection, Sequence
 
 import pyarrow as pa
 
 from exactring.ingest.options import normalize_name
-from exactring.ingest.sources.arrow_reader import read_parquet_schema
 from exactring.ingest.sources.arrow_types import is_byte_type
 from exactring.ingest.sources.listing import Source
+from exactring.ingest.sources.source_reader import get_reader
 from exactring.ingest.values.periods import get_period_frequency
 
 _TIME_UNITS = "s", "ms", "us", "ns"
@@ -16,10 +17,11 @@ _TIME_UNITS = "s", "ms", "us", "ns"
 
 def find_stored_fields(sources: Sequence[Source], names: Collection[str]) -> dict[str, pa.Field]:
     """Return the field of each of the normalized names that has one such type in all sources."""
-    if not names or any(source.format != "parquet" for source in sources):
+    readers = [read for source in sources if (read := get_reader(source).read_schema)]
+    if not names or len(readers) < len(sources):
         return {}
     fields = defaultdict[str, list[pa.Field]](list)
-    for schema in filter(None, map(read_parquet_schema, sources)):
+    for schema in filter(None, map(operator.call, readers, sources)):
         by_name = {normalize_name(field.name): field for field in schema}
         for name in names:
             field = by_name.get(name, pa.field(name, pa.string()))  # a partition value is text

@@ -9,6 +9,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from exactring.errors import InputError
+from exactring.ingest.sources.snapshots.tables import DELTA, ICEBERG
 from exactring.object_store import AccessDeniedError
 
 Listings = Mapping[Path, Sequence[Path]]  # the children of the directories that were listed
@@ -22,9 +23,9 @@ class _TableFormat(NamedTuple):
 
 
 _FORMATS = (
-    _TableFormat("Delta Lake", "_delta_log", "*", r"([^/]+=[^/]*/|\w\w/)+part-\d{5}-[^/]+"),
+    _TableFormat(*DELTA[1:4], r"([^/]+=[^/]*/|\w\w/)+part-\d{5}-[^/]+"),
     _TableFormat("Hudi", ".hoodie", "*", r".+_\d+-\d+-\d+_\d{14,}\.parquet"),
-    _TableFormat("Iceberg", "metadata", "*.metadata.json*", r"data/(.+/)?\d{5}-\d+-[^/]+"),
+    _TableFormat(*ICEBERG[1:4], r"data/(.+/)?\d{5}-\d+-[^/]+"),
     _TableFormat("Paimon", "snapshot", "snapshot-*", r"(.+/)?bucket-\d+/data-[^/]+"),
 )
 # A transactional Hive table has its metadata in the metastore, and its write IDs in these names.
@@ -67,10 +68,15 @@ def check_table_formats(paths: Sequence[Path], listings: Listings) -> None:
 
 
 def _build_table_error(path: Path, format_name: str, root: Path) -> InputError:
+    advice = (
+        "export the table to plain Parquet, or read it with its own library and pass the Arrow "
+        "table to the Python API"
+    )
+    if format_name in (DELTA.title, ICEBERG.title):
+        advice = f"pass {root} itself as an input"
     return InputError(
         f"{path} belongs to the {format_name} table {root}, whose files include deleted and "
-        "superseded rows; export the table to plain Parquet, or read it with its own library and "
-        "pass the Arrow table to the Python API"
+        f"superseded rows; {advice}"
     )
 
 

@@ -16,7 +16,7 @@ from exactring.errors import InputError
 from exactring.ingest.options import Dialect
 from exactring.ingest.sources.chunk import allocate_array
 from exactring.ingest.sources.csv.streams import DECOMPRESSORS, MultiStreamReader
-from exactring.ingest.sources.listing import Source
+from exactring.ingest.sources.source import Source
 from exactring.job.arrays import Bytes, Int64Array
 from exactring.kernels.jit import compile_kernel, helper_kernel, inline_kernel
 from exactring.object_store import S3Path

@@ -23,6 +23,7 @@ from exactring.ingest.sources.csv.blocks import (
     Block,
     check_zero_bytes,
     cut_block,
+    has_byte_offsets,
     open_as_utf8,
     open_byte_range,
     split_blocks,
@@ -38,25 +39,20 @@ from exactring.ingest.sources.csv.invalid_bytes import replace_invalid_bytes
 from exactring.ingest.sources.csv.quotes import check_quotes
 from exactring.ingest.sources.csv.records import BlockRecords
 from exactring.ingest.sources.csv.summary_rows import choose_probes, read_amounts
+from exactring.ingest.sources.layout import ByteRange, FileLayout
 from exactring.ingest.sources.lines import is_utf8
-from exactring.ingest.sources.listing import Source
 from exactring.ingest.sources.request import ReadRequest, Selection
+from exactring.ingest.sources.source import Source
 from exactring.ingest.values.text import SPACES
 from exactring.job.arrays import Int64Array
 
 _SAMPLE_BYTES = 1 << 15
 _MIN_SPLIT_FACTOR = 16  # a chunk of its own costs as much as parsing that many samples as text
 _LINE = re.compile(rb"[^\r\n]*(?:\r\n?|\n|\Z)")
+_LINE_SEARCH_BYTES = 1 << 16
+# A line feed without an adjacent blank line, which marks the next line as a heading or a note.
+_RANGE_BOUNDARY = re.compile(rb"\S[ \t\r]*\n(?=[ \t]*\S)")
 READ_ERRORS = (OSError, EOFError, lzma.LZMAError, zipfile.BadZipFile, zlib.error, RuntimeError)
-
-
-class ByteRange(NamedTuple):
-    """Whole records of a file for which has_byte_offsets holds."""
-
-    start: int
-    stop: int
-    first_line: int
-    ends_file: bool
 
 
 class CsvHead(NamedTuple):
@@ -65,10 +61,17 @@ class CsvHead(NamedTuple):
     rest: Block  # the bytes after the header that were read with it
 
 
-def read_csv_head(source: Source, request: ReadRequest) -> CsvHead | None:
+def read_csv_layout(source: Source, request: ReadRequest) -> FileLayout | None:
     """Return None for an empty file."""
     with _open_source(source, request) as stream:
-        return _read_head(stream, source, request)
+        if (head := _read_head(stream, source, request)) is None:
+            return None
+    cut_ranges = functools.partial(_guess_ranges, source, head)
+    return FileLayout(
+        request.select_columns(source, head.header.names),
+        cut_ranges=cut_ranges if has_byte_offsets(source, request.dialect) else None,
+        separator=head.header.separator,
+    )
 
 
 def split_csv_source(
@@ -113,6 +116,25 @@ def _read_head(stream: pa.NativeFile, source: Source, request: ReadRequest) -> C
     lines = itertools.islice(_LINE.finditer(head), header.line_count)
     header_size = max((line.end() for line in lines), default=0)
     return CsvHead(header, header_size, Block(content[header_size:], header.line_count + 1))
+
+
+def _guess_ranges(source: Source, head: CsvHead, range_bytes: int) -> list[ByteRange]:
+    """Cut after line feeds, which may be inside quotes. Return no range for a small file."""
+    size, starts = source.path.stat().st_size, [head.header_size]
+    range_count = (size - head.header_size) // range_bytes
+    for index in range(1, range_count):
+        offset = head.header_size + (size - head.header_size) * index // range_count
+        offset -= 2  # so that a line whose CR LF ends at that offset matches
+        with open_byte_range(source, offset, min(size, offset + _LINE_SEARCH_BYTES)) as stream:
+            boundary = _RANGE_BOUNDARY.search(stream.read(_LINE_SEARCH_BYTES))
+        if boundary and offset + boundary.end() > starts[-1]:
+            starts.append(offset + boundary.end())
+    # Until count_csv_rows sets it, first_line only tells the first range from the others.
+    return [
+        ByteRange(start, stop, head.rest.first_line + index, stop == size)
+        for index, (start, stop) in enumerate(itertools.pairwise([*starts, size]))
+        if len(starts) > 1
+    ]
 
 
 def _skip_blank_row(row: Any) -> str:

@@ -1,0 +1,52 @@
+"""The files that `rebuild` may use, with each table at the snapshot that the lineage records."""
+
+import os
+from collections.abc import Sequence
+
+from exactring.datasets.stored_lineage import TableSnapshot
+from exactring.errors import InputError
+from exactring.ingest.sources import listing
+from exactring.ingest.sources.snapshots.values import SnapshotChoice
+from exactring.ingest.sources.source import Source
+from exactring.object_store import parse_path
+
+
+def list_input_files(
+    inputs: listing.Inputs, recorded: Sequence[TableSnapshot], snapshot: int | str | None
+) -> list[tuple[Source, bool]]:
+    """Return each file, and whether `prepare` would read it. snapshot replaces the recorded one."""
+    paths = list(map(parse_path, [inputs] if isinstance(inputs, str | os.PathLike) else inputs))
+    # A directory of Parquet files may have become a table since `prepare`.
+    tables = listing.find_tables(paths) if recorded or snapshot is not None else {}
+    if snapshot is not None:
+        listing.check_table_count(len(tables), snapshot)
+        snapshot_id = listing.parse_snapshot_id(snapshot)
+        schema_ids = (item.schema_id for item in recorded if item.snapshot_id == str(snapshot_id))
+        choices = [SnapshotChoice(snapshot_id, next(schema_ids, None))]
+    elif [kind.format for kind in tables.values()] == [item.format for item in recorded]:
+        choices = [
+            SnapshotChoice(listing.parse_snapshot_id(item.snapshot_id), item.schema_id)
+            for item in recorded
+        ]
+    else:
+        raise InputError(
+            f"the dataset was prepared from {describe_snapshots(recorded)}, but the inputs have "
+            f"the tables {[str(paths[index]) for index in tables]}; name the directory of each "
+            "table or of its copy, in that order"
+        )
+    by_index, files = dict(zip(tables, choices, strict=True)), dict[str, Source]()
+    for index, path in enumerate(paths):
+        if index in tables:
+            sources = listing.list_table_files(tables[index], path, by_index[index])
+        else:
+            sources = [item for item in listing.list_all_files(path) if item.name not in files]
+        files |= {item.name: item for item in sources}
+    named = set(map(str, paths))
+    return [(item, name in named or listing.is_table_file(item)) for name, item in files.items()]
+
+
+def describe_snapshots(snapshots: Sequence[TableSnapshot]) -> str:
+    return " and ".join(
+        f"snapshot {item.snapshot_id} of the {item.format} table {item.location!r}"
+        for item in snapshots
+    )

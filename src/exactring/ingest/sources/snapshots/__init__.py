@@ -1,0 +1,1 @@
+"""Snapshots of Delta Lake and Iceberg tables (journal/table-snapshots.md)."""

@@ -1,0 +1,85 @@
+"""`prepare`, `rebuild`, `evaluate` and `predict` on tables that change between the commands."""
+
+import shutil
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+from deltalake import DeltaTable, write_deltalake
+
+from exactring import api
+from exactring.audit.rebuild import rebuild_dataset
+from exactring.datasets.stored_lineage import read_dataset_lineage
+from exactring.errors import InputError, MismatchError
+from tests.support.audit.rebuild import ROW_COUNT, build_bundle, build_rows
+from tests.support.commands import run_command, run_json_command
+from tests.support.ingest.snapshots import (
+    add_deletion_vector,
+    create_iceberg_table,
+    list_delta_actions,
+)
+
+
+def test_commands_read_the_named_or_recorded_version(tmp_path):
+    write_deltalake(root := tmp_path / "loans", rows := build_rows(0))
+    bundle = build_bundle(tmp_path, root)
+    DeltaTable(root).update({"income": "income + 1"}, predicate=f"id = '{rows['id'][5]}'")
+    write_deltalake(root, build_rows(1), mode="append")
+    options = "--snapshot", 0, "--output"
+    prepared = run_json_command(
+        "prepare", root, "--label", "default", "--ignore", "note", *options, tmp_path / "prepared"
+    )
+    copy = shutil.copytree(root, tmp_path / "copy")
+    rebuilt = run_json_command("rebuild", bundle, copy, "--output", tmp_path / "rebuilt")
+    assert (prepared["snapshot"], prepared["dataset_hash"]) == ("0", rebuilt["dataset_hash"])
+    assert not rebuilt["warnings"]
+    result = run_command(
+        "rebuild", bundle, root, "--snapshot", 1, "--output", tmp_path / "other", exit_code=4
+    )
+    assert "records 0 to 39, the columns ['income']" in " ".join(result.stderr.split())
+
+    assert run_json_command("evaluate", bundle, root, *options[:2])["row_count"] == ROW_COUNT
+    assert api.evaluate(bundle, root).row_count == 2 * ROW_COUNT
+    run_command("predict", bundle, root, "--key", "id", *options, tmp_path / "scores.parquet")
+    scores, expected = pq.read_table(tmp_path / "scores.parquet"), api.predict(bundle, rows)
+    assert scores.to_pydict() == {"id": rows["id"].to_pylist(), "probability": expected.tolist()}
+    assert api.predict(bundle, root, snapshot=0).tolist() == expected.tolist()
+
+    with pytest.raises(InputError, match="prepared from snapshot 0 of the delta table"):
+        rebuild_dataset(bundle, list(root.glob("*.parquet")), tmp_path / "other")
+    DeltaTable(root).vacuum(0, dry_run=False, enforce_retention_duration=False)
+    with pytest.raises(InputError, match=r"snapshot 0 of .* was vacuumed"):
+        rebuild_dataset(bundle, root, tmp_path / "other")
+
+
+def test_later_version_may_delete_only_the_excluded_records(tmp_path):
+    configuration = {"delta.enableDeletionVectors": "true"}
+    write_deltalake(root := tmp_path / "loans", build_rows(0), configuration=configuration)
+    action = add_deletion_vector(root, list_delta_actions(root, "add")[0], [0])
+    bundle = build_bundle(tmp_path, root, excluded_rows=[(4, 6)])
+    for positions in [0, 5, 6], [0, 5, 7], [1]:
+        action = add_deletion_vector(root, action, positions)
+    (warning,) = rebuild_dataset(bundle, root, tmp_path / "rebuilt", snapshot=2).warnings
+    assert "the same included records" in warning
+    assert read_dataset_lineage(tmp_path / "rebuilt").snapshots[0].snapshot_id == "2"
+    for version in 3, 4:
+        with pytest.raises(MismatchError, match=r"the columns \[.*'income'"):
+            rebuild_dataset(bundle, root, tmp_path / "other", snapshot=version)
+
+
+def test_each_table_returns_to_its_snapshot_and_schema(tmp_path):
+    inputs = [tmp_path / name for name in ("iceberg", "loans.parquet", "delta")]
+    old_rows = build_rows(0).rename_columns({"income": "principal"})
+    (table := create_iceberg_table(inputs[0], old_rows.schema)).append(old_rows)
+    table.update_schema().rename_column("principal", "income").commit()
+    pq.write_table(build_rows(1), inputs[1])
+    # The two partitions have files with equal bytes.
+    parts = [build_rows(2).set_column(3, "default", [[x] * ROW_COUNT]) for x in (False, True)]
+    write_deltalake(inputs[2], pa.concat_tables(parts), partition_by=["default"])
+    bundle = build_bundle(tmp_path, inputs)
+    table.append(build_rows(3))
+    table.update_schema().delete_column("income").commit()
+    write_deltalake(inputs[2], parts[0], mode="overwrite")
+    assert not rebuild_dataset(bundle, inputs, tmp_path / "rebuilt").warnings
+    snapshots = read_dataset_lineage(tmp_path / "rebuilt").snapshots
+    assert [(item.first_source, item.source_count) for item in snapshots] == [(0, 1), (2, 2)]

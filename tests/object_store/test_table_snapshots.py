@@ -1,0 +1,65 @@
+"""Delta Lake and Iceberg tables in an object store."""
+
+import pytest
+from deltalake import write_deltalake
+
+from exactring.errors import InputError
+from exactring.ingest.sources.listing import list_sources
+from exactring.object_store import StoreUnavailableError, parse_path
+from tests.support.ingest.snapshots import (
+    add_deletion_vector,
+    add_position_deletes,
+    build_loans,
+    create_iceberg_table,
+    list_delta_actions,
+    list_iceberg_files,
+)
+from tests.support.s3_server import BUCKET, S3Server, requires_s3
+
+pytestmark = requires_s3
+
+
+@pytest.fixture(scope="module")
+def running_server(tmp_path_factory):
+    with S3Server(tmp_path_factory.mktemp("s3")) as server:
+        yield server
+
+
+@pytest.fixture
+def server(running_server, monkeypatch):
+    return running_server.configure_clients(monkeypatch)
+
+
+def write_delta_table(root):
+    configuration = {"delta.enableDeletionVectors": "true"}
+    write_deltalake(root, build_loans(0, 200), partition_by=["city"], configuration=configuration)
+    add_deletion_vector(root, list_delta_actions(root, "add")[0], [1, 2])
+
+
+def write_iceberg_table(root):
+    table = create_iceberg_table(root, build_loans(0, 200).schema)
+    table.update_spec().add_identity("city").commit()
+    table.append(build_loans(0, 200))
+    add_position_deletes(table, {list_iceberg_files(table)[0]: [1, 2]})
+
+
+@pytest.mark.parametrize("write_table", [write_delta_table, write_iceberg_table])
+def test_uploaded_table_gives_the_local_dataset(preparer, tmp_path, server, write_table):
+    write_table(root := tmp_path / write_table.__name__)
+    for path in filter(lambda path: path.is_file(), root.rglob("*")):
+        server.write_object(str(path.relative_to(tmp_path)), path.read_bytes())
+    expected, url = preparer.prepare_inputs(root, keys=["id"]), f"s3://{BUCKET}/{root.name}"
+    sources = list_sources(url, print)
+    assert not any(request.key.endswith(".parquet") for request in server.requests)
+    server.reset_faults()
+    actual = preparer.prepare_inputs(sources, keys=["id"])
+    assert (actual.dataset_hash, actual.manifest.record_count) == (expected.dataset_hash, 198)
+    assert not any(request.key.endswith((".json", ".avro")) for request in server.requests)
+
+    server.inject_fault = lambda request: (403, "AccessDenied") if ".json" in request.key else None
+    with pytest.raises(StoreUnavailableError):
+        list_sources(url, print)
+    server.reset_faults()
+    parse_path(sources[0].name).unlink()
+    with pytest.raises(InputError, match="was vacuumed"):
+        list_sources(url, print)
