@@ -12,11 +12,11 @@ from exactring.datasets.key_files import KeyFile
 from exactring.datasets.manifest import read_data_summary, read_manifest
 from exactring.datasets.pages import plan_pages
 from exactring.datasets.parts import list_part_names
-from exactring.datasets.targets import MASKED_TARGET
 from exactring.errors import InputError
 from exactring.ingest.dataset_output import stage_dataset
 from exactring.ingest.encode.part_commit import commit_parts
 from exactring.ingest.encode.part_writer import has_part_files
+from exactring.job.arrays import MASKED_TARGET
 from tests.support import dataset_reference as reference
 from tests.support.parted_datasets import (
     KEY_BLOCK_SIZE,

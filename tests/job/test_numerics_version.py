@@ -53,10 +53,10 @@ def test_version_1_omits_and_refuses_the_keys_of_version_2(tmp_path, line):
 
 
 def test_an_unknown_version_is_refused_by_name_even_with_unknown_keys(tmp_path):
-    with pytest.raises(InputError, match="numerics_version 3; this release implements 1 and 2"):
-        load_lines(tmp_path, SYNTHETIC, "numerics_version = 3")
-    table = msgspec.to_builtins(build_job()) | {"a_new_key": 1, "numerics_version": 3}
-    with pytest.raises(InputError, match="run has numerics_version 3"):
+    with pytest.raises(InputError, match="numerics_version 4; this release implements 1 to 3"):
+        load_lines(tmp_path, SYNTHETIC, "numerics_version = 4")
+    table = msgspec.to_builtins(build_job()) | {"a_new_key": 1, "numerics_version": 4}
+    with pytest.raises(InputError, match="run has numerics_version 4"):
         decode_job(json.dumps(table, sort_keys=True).encode(), "run")
 
 

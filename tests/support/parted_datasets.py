@@ -13,12 +13,12 @@ from exactring.datasets.dataset import DatasetSource, PageReader
 from exactring.datasets.key_files import KeyFile
 from exactring.datasets.package import write_dataset_checksums
 from exactring.datasets.remote_dataset import RemoteDataset
-from exactring.datasets.targets import MASKED_TARGET, TARGET_SCALE
+from exactring.datasets.targets import TARGET_SCALE
 from exactring.ingest.dataset_output import STAGED_DATASET_NAME, stage_dataset
 from exactring.ingest.encode.part_commit import commit_parts
 from exactring.ingest.encode.part_writer import PartPlan, PartSummary, pack_rows, write_part
 from exactring.ingest.part_owners import read_part_owner
-from exactring.job.arrays import Batch
+from exactring.job.arrays import MASKED_TARGET, Batch
 from exactring.object_store import S3Path
 
 MAX_GROUP_COUNT, KEY_BLOCK_SIZE = 24, 32

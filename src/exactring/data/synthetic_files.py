@@ -32,7 +32,7 @@ def build_synthetic_loans(source: SyntheticSource, start: int, stop: int) -> pa.
     batch = source.read_batch(indices)
     columns = {}
     for column, levels in enumerate(batch.levels.T):
-        if source.numerics_version > 1 and column % COUNT_COLUMN_PERIOD == FIRST_COUNT_COLUMN:
+        if source.version > 1 and column % COUNT_COLUMN_PERIOD == FIRST_COUNT_COLUMN:
             columns[f"numeric_{column}"] = pa.array(levels // LEVELS_PER_COUNT)
         else:
             columns[f"numeric_{column}"] = _convert_to_amounts(levels, indices, column)

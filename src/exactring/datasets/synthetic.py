@@ -14,8 +14,9 @@ from exactring.datasets.synthetic_terms import (
     draw_terms,
     generate_levels,
 )
-from exactring.errors import CorruptionError, InputError
+from exactring.errors import CorruptionError
 from exactring.job.arrays import MISSING_LEVEL, Batch, Int8Array, Int32Array, Int64Array
+from exactring.job.numerics import get_numerics
 from exactring.job.spec import SyntheticSpec
 from exactring.kernels.jit import compile_kernel, helper_kernel, inline_kernel
 from exactring.kernels.parallel import divide_up, parallel_kernel
@@ -30,7 +31,7 @@ _SCORE_FRACTION = 8  # scores are base-2 log odds
 
 
 class _Generator(NamedTuple):
-    numerics_version: Integer
+    version: Integer
     key: Annotated[np.uint64, types.uint64]
     cardinalities: Int64s1D
     terms: Annotated[Terms, describe_tuple(Terms)]  # version 1 does not use them
@@ -118,7 +119,7 @@ def _generate_records(
         log_limit = _approximate_log2(cardinalities[column] + 1)
         for row in range(len(indices)):
             categories[row, column] = _draw_zipf_key(draw_bits(column_key, indices[row]), log_limit)
-    if generator.numerics_version == 1:
+    if generator.version == 1:
         _generate_version_1_levels(level_key, indices, levels)
         _add_version_1_scores(effect_key, levels, categories, scores)
     else:
@@ -162,12 +163,11 @@ class SyntheticSource:
 
     def __init__(self, spec: SyntheticSpec, numerics_version: int = 1) -> None:
         """numerics_version selects the definition of the levels and of the label."""
-        if numerics_version not in (1, 2):
-            raise InputError(f"the synthetic source has no {numerics_version=}; use 1 or 2")
-        self._spec, self.numerics_version = spec, numerics_version
+        objective = get_numerics(numerics_version, "the synthetic source").objective
+        self._spec, self.version = spec, objective.synthetic_version
         self._cardinalities = np.array(spec.categorical_cardinalities, np.int64)
         key, terms = derive_key(spec.seed, Stream.SYNTHETIC_DATA), draw_terms(spec)
-        self._generator = _Generator(numerics_version, key, self._cardinalities, terms)
+        self._generator = _Generator(self.version, key, self._cardinalities, terms)
         self._table_bytes = self._copy_tables()
         self._threshold = self._calibrate_threshold()
 

@@ -10,10 +10,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 from exactring.datasets.manifest import Target
-from exactring.job.arrays import Bytes
+from exactring.job.arrays import MASKED_TARGET, TARGET_FRACTION, Bytes
 
-TARGET_SCALE = 1 << 15
-MASKED_TARGET = 0xFFFF
+TARGET_SCALE = 1 << TARGET_FRACTION
 
 TargetMatrix = NDArray[np.uint16]
 

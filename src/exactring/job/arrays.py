@@ -13,6 +13,8 @@ Int64Array = NDArray[np.int64]
 MISSING_LEVEL = -128
 UNIT_SAMPLE_WEIGHT = 1 << 8
 MAX_SAMPLE_WEIGHT = 64 * UNIT_SAMPLE_WEIGHT
+TARGET_FRACTION = 15  # of an entry of a target matrix
+MASKED_TARGET = 0xFFFF
 
 
 class Batch(NamedTuple):

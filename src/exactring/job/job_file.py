@@ -18,6 +18,7 @@ from exactring.job.constraints import (
     index_synthetic_columns,
     resolve_constraints,
 )
+from exactring.job.numerics import Numerics, Objective, Sampler, get_numerics
 from exactring.job.spec import (
     MAX_LEVEL_TABLE_WIDTH,
     Count,
@@ -32,7 +33,6 @@ from exactring.job.spec import (
     Spec,
     SyntheticSpec,
     TrainingCounts,
-    check_numerics_version,
 )
 from exactring.object_store import join_path
 
@@ -46,9 +46,6 @@ _EMBEDDING_RATE_FACTOR = 16
 _EMBEDDING_RATE_SUM = Fraction(1, 2)
 _FULL_RATE_UNIT_COUNT = 1024
 _FULL_RATE_STEPS, _LOWEST_RATE_STEPS = 1000, 12_000
-# By numerics version.
-DEFAULT_WEIGHT_DECAYS = {1: Decimal("0.0625"), 2: Decimal("0.125")}
-MAX_WEIGHT_DECAYS = {1: "1", 2: "16"}
 
 EmbeddingSize = Annotated[int, Meta(ge=1, le=1024)]
 HiddenSizes = Annotated[
@@ -104,6 +101,7 @@ class OptimizerSection(Spec, frozen=True, kw_only=True):
     embedding_learning_rate: Decimal | None = None
     input_epsilon: Decimal | None = None
     input_learning_rate: Decimal | None = None
+    forward_sampling: bool | None = None
 
 
 class JobFile(Spec, frozen=True, kw_only=True):
@@ -164,7 +162,7 @@ def resolve_job(
     numeric_indices locates a dataset's columns by name, at least those that the model names.
     """
     version = 1 if job_file.numerics_version is None else job_file.numerics_version
-    check_numerics_version(version, "the job")
+    numerics = get_numerics(version)
     if job_file.seed >= 2**63:
         raise InputError(f"seed = {job_file.seed} must be below 2**63")
     if data.column_count == 0:
@@ -177,15 +175,17 @@ def resolve_job(
     epoch_size = (training_counts or data).record_count
     epoch_count = Fraction(job_file.steps * job_file.global_batch_size, max(1, epoch_size))
     return Job(
-        numerics_version=cast(Literal[1, 2], version),
+        numerics_version=cast(Literal[1, 2, 3], version),
         seed=job_file.seed,
         steps=job_file.steps,
         global_batch_size=job_file.global_batch_size,
         block_size=job_file.data.block_size or default_block_size,
         data=data,
         synthetic=synthetic,
-        model=_resolve_model(job_file.model, version, data, warm_start_hash, numeric_indices or {}),
-        optimizer=_resolve_optimizer(job_file, version, epoch_count),
+        model=_resolve_model(
+            job_file.model, numerics.objective, data, warm_start_hash, numeric_indices or {}
+        ),
+        optimizer=_resolve_optimizer(job_file, numerics, epoch_count),
         exclusions=_resolve_exclusions(exclusions, data.record_count),
         training_counts=training_counts,
     )
@@ -224,7 +224,7 @@ def _check_decimal(name: str, value: Decimal, minimum: str, maximum: str) -> Dec
 
 def _resolve_model(
     model: ModelSection,
-    version: int,
+    objective: Objective,
     data: DataSummary,
     warm_hash: str | None,
     numeric_indices: Mapping[str, int],
@@ -244,9 +244,9 @@ def _resolve_model(
         dropout=_check_decimal("model.dropout", model.dropout, "0", "0.9"),
         warm_start_hash=warm_hash,
     )
-    if version == 1:
+    if not objective.has_level_tables:
         names = "level_table_width", "column_dropout", "monotonic", "columns"
-        _refuse_version_2_keys("model", model, names)
+        _refuse_newer_keys("model", model, names, 2)
         return spec
     column_dropout = model.column_dropout or Decimal(0)
     constraints = resolve_constraints(model.monotonic.items(), numeric_indices)
@@ -265,27 +265,26 @@ def _resolve_model(
     )
 
 
-def _resolve_optimizer(job_file: JobFile, version: int, epoch_count: Fraction) -> OptimizerSpec:
-    section = job_file.optimizer
+def _resolve_optimizer(
+    job_file: JobFile, numerics: Numerics, epoch_count: Fraction
+) -> OptimizerSpec:
+    section, optimizer = job_file.optimizer, numerics.optimizer
     rate, decay = section.learning_rate, section.weight_decay
-    rate = _choose_learning_rate(job_file, version) if rate is None else rate
-    decay = DEFAULT_WEIGHT_DECAYS[version] if decay is None else decay
-    decay = _check_decimal("optimizer.weight_decay", decay, "0", MAX_WEIGHT_DECAYS[version])
+    if rate is None:
+        rate = optimizer.default_learning_rate or _choose_learning_rate(job_file)
+    decay = optimizer.default_weight_decay if decay is None else decay
+    decay = _check_decimal("optimizer.weight_decay", decay, "0", optimizer.max_weight_decay)
     rate = _check_rate("optimizer.learning_rate", rate, decay)
     spec = OptimizerSpec(
         learning_rate=rate,
         weight_decay=decay,
         warmup_steps=section.warmup_steps,
         decay=section.decay,
+        **_resolve_sampler(job_file, numerics.sampler),
     )
-    if version == 1:
-        names = (
-            "backward_sampling",
-            "embedding_learning_rate",
-            "input_epsilon",
-            "input_learning_rate",
-        )
-        _refuse_version_2_keys("optimizer", section, names)
+    if not optimizer.has_tensor_rates:
+        names = "embedding_learning_rate", "input_epsilon", "input_learning_rate"
+        _refuse_newer_keys("optimizer", section, names, 2)
         return spec
     embedding_rate = section.embedding_learning_rate
     if embedding_rate is None:
@@ -297,13 +296,28 @@ def _resolve_optimizer(job_file: JobFile, version: int, epoch_count: Fraction) -
         )
     return msgspec.structs.replace(
         spec,
-        backward_sampling=section.backward_sampling is not False,
         embedding_learning_rate=_check_decimal(
             "optimizer.embedding_learning_rate", embedding_rate, MIN_LEARNING_RATE, "1"
         ),
         input_epsilon=_check_decimal("optimizer.input_epsilon", epsilon, "0", "1024"),
         input_learning_rate=msgspec.UNSET if input_rate == rate else input_rate,
     )
+
+
+def _resolve_sampler(job_file: JobFile, sampler: Sampler) -> dict[str, Any]:
+    """Return the fields of OptimizerSpec that sampler has."""
+    section = job_file.optimizer
+    fields: dict[str, Any] = {}
+    if sampler.has_backward_sampling:
+        fields["backward_sampling"] = section.backward_sampling is not False
+    else:
+        _refuse_newer_keys("optimizer", section, ["backward_sampling"], 2)
+    if not sampler.has_forward_sampling:
+        _refuse_newer_keys("optimizer", section, ["forward_sampling"], 3)
+        return fields
+    if section.forward_sampling:
+        raise InputError("optimizer.forward_sampling = true is not implemented yet")
+    return fields | {"forward_sampling": False}
 
 
 def _check_rate(name: str, rate: Decimal, weight_decay: Decimal) -> Decimal:
@@ -315,10 +329,8 @@ def _check_rate(name: str, rate: Decimal, weight_decay: Decimal) -> Decimal:
     return rate
 
 
-def _choose_learning_rate(job_file: JobFile, version: int) -> Decimal:
+def _choose_learning_rate(job_file: JobFile) -> Decimal:
     """Return the default rate. At that of a small, short job, a large or long one loses units."""
-    if version == 1:
-        return Decimal("0.001")
     size_share = Fraction(_FULL_RATE_UNIT_COUNT, sum(job_file.model.hidden_sizes))
     length_share = Fraction(_FULL_RATE_STEPS, min(job_file.steps, _LOWEST_RATE_STEPS))
     return _round_rate(Fraction("0.006") * min(Fraction(1), size_share, length_share))
@@ -341,11 +353,12 @@ def choose_embedding_rate(learning_rate: Decimal, epoch_count: Fraction) -> Deci
     return _round_rate(rate)
 
 
-def _refuse_version_2_keys(table_name: str, section: Spec, names: Iterable[str]) -> None:
+def _refuse_newer_keys(table_name: str, section: Spec, names: Iterable[str], version: int) -> None:
     for name in names:
         if value := getattr(section, name):
             raise InputError(
-                f"{table_name}.{name} = {str(value).lower()} needs numerics_version = 2, not 1"
+                f"{table_name}.{name} = {str(value).lower()} needs numerics_version = {version} "
+                "or later"
             )
 
 

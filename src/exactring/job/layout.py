@@ -1,14 +1,17 @@
 """The tensors of a job in canonical order, their number formats, and their fixed chunks."""
 
+import itertools
 from collections.abc import Iterator
 from typing import Literal, NamedTuple
 
 import numpy as np
+from msgspec import UNSET
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from exactring.errors import InputError
 from exactring.job.arrays import Int64Array
-from exactring.job.spec import Job
+from exactring.job.spec import Job, ModelSpec
 
 CHUNK_VALUE_COUNT = 1 << 16
 TILE_SIZE = 256
@@ -30,11 +33,13 @@ LEVEL_WEIGHT_FRACTION = 7
 LEVEL_DELTA_FRACTION = 14
 _RAMP_FRACTION = 3
 
+PILOT_LAG = 2  # the pilot that chooses a step's records lacks the updates of this many steps
+
 
 class Tensor(NamedTuple):
     name: str
-    kind: Literal["weight", "bias", "increments", "offsets", "embedding"]
-    layer_index: int  # the output layer is len(hidden_sizes); level tables and embeddings have 0
+    kind: Literal["weight", "bias", "increments", "offsets", "embedding", "pilot", "history"]
+    layer_index: int  # the output layer is len(hidden_sizes); 0 for a tensor of no layer
     row_count: int
     column_count: int
     compute_fraction: int  # fraction bits of a compute value
@@ -76,10 +81,15 @@ class Layout:
         self.input_size = self.numeric_input_size + sum(job.model.embedding_sizes)
         self.layer_count = len(job.model.hidden_sizes) + 1
         self.is_input_ignored = _mark_ignored_inputs(job)
-        input_sizes = [self.input_size, *job.model.hidden_sizes]
-        dense_tensors = list(_describe_layers(input_sizes, int(self.is_input_ignored.sum())))
+        self.target_count = len(job.data.targets or ()) or 1
+        widths = [self.input_size, *job.model.hidden_sizes, self.target_count]
+        dense_tensors = list(_describe_layers(widths, int(self.is_input_ignored.sum())))
         self.level_tensors = _describe_level_tables(job)
         dense_tensors += self.level_tensors
+        # The pilot as a network of its own. Its tensors and their history end the dense tensors.
+        self.pilot = Layout(reduce_to_pilot(job)) if job.optimizer.pilot else None
+        self.pilot_tensors = _describe_pilot(self.pilot) if self.pilot else ()
+        dense_tensors += self.pilot_tensors
         tables = list(_describe_embeddings(job))
         self.tensors = (*dense_tensors, *tables)
         self.dense_tensor_count = len(dense_tensors)
@@ -100,16 +110,22 @@ class Layout:
         # The same data as an int64 matrix for kernels: one row per chunk, columns as in Chunk.
         self.chunk_table: Int64Array = np.array(self.chunks, np.int64)
         tensor_indices, _, row_counts, _, column_counts = self.chunk_table.T
-        widths = np.array([tensor.compute_width for tensor in self.tensors], np.int64)
+        byte_widths = np.array([tensor.compute_width for tensor in self.tensors], np.int64)
         self.chunk_value_counts: Int64Array = row_counts * column_counts
         self.chunk_compute_byte_counts: Int64Array = (
-            self.chunk_value_counts * widths[tensor_indices]
+            self.chunk_value_counts * byte_widths[tensor_indices]
         )
         # Tensor i owns chunks tensor_chunk_starts[i] to tensor_chunk_starts[i + 1].
         self.tensor_chunk_starts: Int64Array = np.searchsorted(
             tensor_indices, np.arange(len(self.tensors) + 1)
         )
         self.dense_chunk_count = int(self.tensor_chunk_starts[self.dense_tensor_count])
+        first_pilot_tensor = self.dense_tensor_count - len(self.pilot_tensors)
+        # Those of self.pilot in the same order, and then those of the history.
+        self.pilot_chunks: Int64Array = np.arange(
+            self.tensor_chunk_starts[first_pilot_tensor], self.dense_chunk_count
+        )
+        self.pilot_value_count = int(self.chunk_value_counts[self.pilot_chunks].sum())
 
         self.embedding_widths: Int64Array = np.array(job.model.embedding_sizes, np.int64)
         # Global number of each table's first row, then the total row count.
@@ -118,6 +134,35 @@ class Layout:
         self.embedding_chunk_row_starts: Int64Array = np.cumsum(
             [0, *row_counts[self.dense_chunk_count :]]
         )
+
+
+def reduce_to_pilot(job: Job) -> Job:
+    """Return job with its pilot as the model."""
+    pilot, data = job.optimizer.pilot, job.data
+    assert pilot
+    row_counts = tuple(min(count, pilot.max_row_count) for count in data.categorical_cardinalities)
+    model = ModelSpec(
+        hidden_sizes=pilot.hidden_sizes,
+        embedding_sizes=(pilot.embedding_size,) * len(row_counts),
+        level_table_width=2,
+        columns=job.model.columns,
+    )
+    return replace(
+        job,
+        data=replace(data, categorical_cardinalities=row_counts),
+        model=model,
+        optimizer=replace(job.optimizer, forward_sampling=False, pilot=UNSET),
+    )
+
+
+def _describe_pilot(pilot: Layout) -> tuple[Tensor, ...]:
+    """The history has the compute bytes of PILOT_LAG earlier pilots, four in each value."""
+    word_count = PILOT_LAG * -(-int(pilot.chunk_compute_byte_counts.sum()) // 4)
+    word_format = MASTER_FRACTION, INT32_LIMIT + 1, 4, MASTER_FRACTION
+    return (
+        *(t._replace(name=f"pilot.{t.name}", kind="pilot", layer_index=0) for t in pilot.tensors),
+        Tensor("pilot.history", "history", 0, 1, word_count, *word_format),
+    )
 
 
 def _mark_ignored_inputs(job: Job) -> NDArray[np.bool_]:
@@ -129,9 +174,9 @@ def _mark_ignored_inputs(job: Job) -> NDArray[np.bool_]:
     return is_ignored.repeat(widths)
 
 
-def _describe_layers(input_sizes: list[int], ignored_input_count: int) -> Iterator[Tensor]:
-    for index, (fan_in, fan_out) in enumerate(zip(input_sizes, [*input_sizes[1:], 1], strict=True)):
-        is_output = index == len(input_sizes) - 1
+def _describe_layers(widths: list[int], ignored_input_count: int) -> Iterator[Tensor]:
+    for index, (fan_in, fan_out) in enumerate(itertools.pairwise(widths)):
+        is_output = index == len(widths) - 2
         name = "output" if is_output else f"hidden.{index}"
         delta_fraction = ERROR_FRACTION if is_output else DELTA_FRACTION
         input_fraction = ACTIVATION_FRACTION if index else INPUT_FRACTION
@@ -168,10 +213,10 @@ def _describe_embeddings(job: Job) -> Iterator[Tensor]:
 
 def _cut_chunks(tensor_index: int, tensor: Tensor) -> Iterator[Chunk]:
     # Square tiles give the weight-gradient GEMM the most operations per byte of operands.
-    if tensor.kind == "embedding":
-        height, width = CHUNK_VALUE_COUNT // tensor.column_count, tensor.column_count
-    elif tensor.row_count == 1:
-        height, width = 1, CHUNK_VALUE_COUNT
+    name = tensor.name.removeprefix("pilot.")
+    if tensor.row_count == 1 or name.startswith(("embedding", "output")):
+        width = min(tensor.column_count, CHUNK_VALUE_COUNT)
+        height = CHUNK_VALUE_COUNT // width
     else:
         height, width = TILE_SIZE, TILE_SIZE
     for row in range(0, tensor.row_count, height):

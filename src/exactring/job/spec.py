@@ -10,7 +10,7 @@ from msgspec import UNSET, Meta, Struct, UnsetType
 
 from exactring.errors import InputError
 
-NUMERICS_VERSIONS = (1, 2)
+NUMERICS_VERSIONS = (1, 2, 3)
 MAX_INDEX = 2**62
 MAX_LEVEL_TABLE_WIDTH = 4
 MAX_LISTED_RANGE_COUNT = 1000  # job/record_sets.py explains both limits
@@ -67,6 +67,15 @@ def _get_bitmap_hash(records: RecordSet | UnsetType) -> str | None:
     return None if records is UNSET or records.bitmap_hash is UNSET else records.bitmap_hash
 
 
+class TargetCounts(Spec, frozen=True, kw_only=True):
+    """The totals of one column of a target matrix, over the records in which it is not masked."""
+
+    is_fraction: bool = False
+    record_count: Index
+    positive_count: Index  # the sum of the values, rounded down
+    weight_sums: tuple[Index, Index] | UnsetType = UNSET  # times 1 - value, and times the value
+
+
 class DataSummary(Spec, frozen=True, kw_only=True):
     """What training needs to know about a dataset or the synthetic source."""
 
@@ -81,6 +90,7 @@ class DataSummary(Spec, frozen=True, kw_only=True):
     excluded_records: RecordSet | UnsetType = UNSET  # instead of many excluded_ranges
     # Of the included (negative, positive) records, in a format 2 dataset with a weight column.
     weight_sums: tuple[int, int] | UnsetType = UNSET
+    targets: tuple[TargetCounts, ...] | UnsetType = UNSET  # UNSET for one binary label
 
     def __post_init__(self) -> None:
         if self.excluded_records is not UNSET:
@@ -109,6 +119,7 @@ class TrainingCounts(Spec, frozen=True, kw_only=True):
     record_count: Count
     positive_count: Index
     weight_sums: tuple[Index, Index] | UnsetType = UNSET
+    targets: tuple[TargetCounts, ...] | UnsetType = UNSET
 
     def __post_init__(self) -> None:
         if self.positive_count > self.record_count:
@@ -168,6 +179,15 @@ class ModelSpec(Spec, frozen=True, kw_only=True):
     columns: tuple[SelectedColumn, ...] | UnsetType = UNSET  # by index; UNSET instead of all
 
 
+class PilotSpec(Spec, frozen=True, kw_only=True):
+    """The small network that chooses the records under forward sampling."""
+
+    hidden_sizes: tuple[int, ...]
+    embedding_size: int
+    max_row_count: int  # of each embedding table; a power of two
+    learning_rate: Decimal
+
+
 class OptimizerSpec(Spec, frozen=True, kw_only=True):
     learning_rate: Decimal = Decimal("0.001")
     weight_decay: Decimal = Decimal("0.0625")
@@ -177,10 +197,13 @@ class OptimizerSpec(Spec, frozen=True, kw_only=True):
     embedding_learning_rate: Decimal | UnsetType = UNSET
     input_epsilon: Decimal | UnsetType = UNSET
     input_learning_rate: Decimal | UnsetType = UNSET  # UNSET: the same as learning_rate
+    forward_sampling: bool | UnsetType = UNSET  # this and the following keys: version 3
+    pilot: PilotSpec | UnsetType = UNSET  # set exactly with forward_sampling
+    sampling_threshold: Decimal | UnsetType = UNSET  # the largest unit of the keep probability
 
 
 class Job(Spec, frozen=True, kw_only=True):
-    numerics_version: Literal[1, 2] = 1
+    numerics_version: Literal[1, 2, 3] = 1
     seed: int
     steps: int
     global_batch_size: int
@@ -200,6 +223,7 @@ class Job(Spec, frozen=True, kw_only=True):
             record_count=data.included_count,
             positive_count=data.positive_count,
             weight_sums=data.weight_sums,
+            targets=data.targets,
         )
 
     def get_epoch_size(self) -> int:
@@ -245,7 +269,7 @@ def check_numerics_version(version: int, source: object) -> None:
     if version not in NUMERICS_VERSIONS:
         raise InputError(
             f"{source} has numerics_version {version}; this release implements "
-            f"{' and '.join(map(str, NUMERICS_VERSIONS))}"
+            f"{NUMERICS_VERSIONS[0]} to {NUMERICS_VERSIONS[-1]}"
         )
 
 

@@ -22,6 +22,7 @@ class Stream(IntEnum):
     DROPOUT = 4
     SHUFFLE = 5
     SYNTHETIC_DATA = 6
+    FORWARD_SAMPLING = 7
 
 
 @inline_kernel

@@ -14,6 +14,7 @@ from exactring.cluster.run_checks import check_range
 from exactring.cluster.sizing import RING_STEP_FLOOR_S, estimate_step_ns
 from exactring.errors import InputError
 from exactring.job.job_file import MAX_DECIMAL_PLACES
+from exactring.job.numerics import get_numerics
 from exactring.job.spec import Job
 from exactring.system.decimal_contexts import build_context
 
@@ -49,7 +50,7 @@ def scale_job(job: Job, worker_count: int) -> Job:
     """Return the job with as many samples, in the steps that suit worker_count workers."""
     if (factor := choose_batch_factor(job, worker_count)) == 1:
         return job
-    if job.numerics_version == 1:
+    if not get_numerics(job.numerics_version).optimizer.has_tensor_rates:
         raise InputError(
             f"--target-workers {worker_count} needs numerics_version = 2: version 1 has no "
             "optimizer.input_learning_rate, without which a larger batch loses quality"

@@ -21,7 +21,6 @@ import pyarrow.compute as pc
 
 from exactring.datasets.manifest import KeyType, Preprocessing
 from exactring.datasets.pages import PageLayout, pack_records, plan_pages
-from exactring.datasets.targets import MASKED_TARGET
 from exactring.ingest.dataset_output import get_part_directory
 from exactring.ingest.encode.group_writer import (
     Fragment,
@@ -31,7 +30,7 @@ from exactring.ingest.encode.group_writer import (
 )
 from exactring.ingest.sources.chunk import Mask
 from exactring.ingest.sources.lines import join_lines
-from exactring.job.arrays import Batch, Bytes, Int64Array
+from exactring.job.arrays import MASKED_TARGET, Batch, Bytes, Int64Array
 from exactring.object_store import S3Path
 from exactring.object_store.exclusive_upload import upload_immutable_file
 from exactring.system.files import open_output, sync_directory, sync_file

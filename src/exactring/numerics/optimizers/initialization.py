@@ -6,13 +6,13 @@ import numpy as np
 
 from exactring.job.arrays import Int32Array
 from exactring.job.layout import MASTER_FRACTION, Layout, Tensor
+from exactring.job.numerics import get_numerics
 from exactring.job.spec import Job
 from exactring.kernels.jit import compile_kernel
 from exactring.kernels.random import Stream, derive_key, draw_bits
 from exactring.numerics.optimizers.monotonic import constrain_initial_weights
 from exactring.numerics.optimizers.quantization import get_master_limit
 
-_EMBEDDING_BOUNDS = {1: 1 << (MASTER_FRACTION - 4), 2: 1 << (MASTER_FRACTION - 3)}  # by version
 _LOG_FRACTION = 8
 _LN_2 = 726_817  # with MASTER_FRACTION - _LOG_FRACTION fraction bits
 
@@ -38,12 +38,13 @@ def initialize_master(job: Job, layout: Layout, chunk_index: int) -> Int32Array:
 
 
 def _get_uniform_bound(job: Job, tensor: Tensor) -> int:
+    optimizer = get_numerics(job.numerics_version).optimizer
     if tensor.kind == "embedding":
-        return _EMBEDDING_BOUNDS[job.numerics_version]
+        return 1 << MASTER_FRACTION - optimizer.embedding_bound_shift
     variance = 1 << 2 * MASTER_FRACTION  # times the fan-in
-    if job.numerics_version > 1 and tensor.layer_index == len(job.model.hidden_sizes):
+    if optimizer.scales_initial_variance and tensor.layer_index == len(job.model.hidden_sizes):
         variance //= 16  # the first predictions are near the base rate
-    elif job.numerics_version > 1 and tensor.layer_index and not job.model.residual:
+    elif optimizer.scales_initial_variance and tensor.layer_index and not job.model.residual:
         variance *= 2  # a ReLU halves it, and small activations in upper layers turn off
     return math.isqrt(3 * variance // tensor.fan_in)
 

@@ -9,6 +9,7 @@ from typing import NamedTuple
 
 from exactring.job.arrays import UNIT_SAMPLE_WEIGHT
 from exactring.job.layout import Tensor
+from exactring.job.numerics import get_numerics
 from exactring.job.spec import Job
 
 _FULL_RATE_FAN_IN = 256
@@ -28,7 +29,7 @@ def choose_tensor_rates(job: Job, tensor: Tensor) -> TensorRates:
     one, weight_decay = Fraction(1), Fraction(job.optimizer.weight_decay)
     if tensor.kind == "bias":
         return TensorRates(one, Fraction(0), None)
-    if job.numerics_version == 1:
+    if not get_numerics(job.numerics_version).optimizer.has_tensor_rates:
         return TensorRates(one, weight_decay, None)
     rate = Fraction(job.optimizer.learning_rate)
     input_scale = Fraction(job.optimizer.input_learning_rate or rate) / rate
