@@ -26,7 +26,7 @@ from benchmarks.workloads import EMBEDDING_SIZE, WORKLOADS, Workload, build_job,
 from exactring.datasets.synthetic import SyntheticSource
 from exactring.job.arrays import MISSING_LEVEL
 from exactring.job.layout import ERROR_FRACTION
-from exactring.numerics.model.gradients.keep_probability import compute_threshold
+from exactring.numerics.model.gradients.keep_probability import compute_thresholds
 from tests.support.ports import find_free_ports
 
 WARMUP_STEP_COUNT = 3
@@ -118,7 +118,7 @@ def build_step(
 ) -> Callable[[FloatBatch], float]:
     """Return a function that trains on a batch, and returns its mean loss."""
     model, optimizers = local_model, build_optimizers(local_model, workload)
-    threshold = compute_threshold(build_job(workload)) / 2**ERROR_FRACTION
+    threshold = compute_thresholds(build_job(workload))[0] / 2**ERROR_FRACTION
     if options.compile:
         model.layers.compile(dynamic=False)
     skip_reduction: Callable[[], contextlib.AbstractContextManager] = contextlib.nullcontext

@@ -9,7 +9,7 @@ import pytest
 
 from exactring.datasets.dataset import DatasetSource
 from exactring.datasets.key_files import KeyFile
-from exactring.datasets.manifest import read_data_summary, read_manifest
+from exactring.datasets.manifest import read_manifest
 from exactring.datasets.pages import plan_pages
 from exactring.datasets.parts import list_part_names
 from exactring.errors import InputError
@@ -113,12 +113,6 @@ def test_a_target_out_of_range_is_not_written(output, kind, value):
     with pytest.raises(ValueError, match=f"target 't0' cannot be {value}"):
         write_dataset(output, rows)
     assert not output.exists()
-
-
-def test_numerics_1_and_2_refuse_a_target_matrix(output):
-    write_dataset(output, build_rows(50, target_kinds=["fraction"]))
-    with pytest.raises(InputError, match=r"'t0' \(fraction\), but numerics versions 1 and 2"):
-        read_data_summary(output)
 
 
 def test_any_range_of_keys_is_read_from_its_own_parts(output):

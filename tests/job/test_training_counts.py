@@ -12,7 +12,7 @@ from exactring.compat.job_loading import load_job
 from exactring.errors import InputError
 from exactring.job.layout import Layout
 from exactring.job.revision import find_revision_problem
-from exactring.numerics.model.gradients.keep_probability import compute_threshold
+from exactring.numerics.model.gradients.keep_probability import compute_thresholds
 from exactring.numerics.optimizers.coefficients import CoefficientTables
 from exactring.numerics.optimizers.initialization import initialize_master
 from tests.support.commands import run_command
@@ -45,7 +45,7 @@ def list_derived_values(job_path):
     layout = Layout(job)
     masters = [initialize_master(job, layout, i).tolist() for i in range(layout.chunk_count)]
     coefficients = CoefficientTables(job, layout).build_table(30).tolist()
-    return masters, coefficients, compute_threshold(job), job.optimizer
+    return masters, coefficients, compute_thresholds(job)[0], job.optimizer
 
 
 @pytest.mark.parametrize("route", ["prepare", "job"])

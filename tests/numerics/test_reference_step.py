@@ -13,7 +13,7 @@ from exactring.numerics.sampling.schedule import Schedule
 from tests.support.held_states import assert_equal_to_reference
 from tests.support.jobs import build_job
 from tests.support.step_reference import ReferenceTrainer
-from tests.support.training_runs import build_trainer
+from tests.support.training_runs import build_trainer, summarize_records
 
 HIGH_RATE = OptimizerSpec(learning_rate=Decimal("0.3"), decay="constant", warmup_steps=0)
 WARM_UP = OptimizerSpec(learning_rate=Decimal("0.02"), warmup_steps=3, weight_decay=Decimal(1))
@@ -149,6 +149,25 @@ def test_steps_equal_the_reference(case, backend, monkeypatch):
     bound_counts = compare_steps(*build_trainer(job, max_weight))
     if case == "bounds_reached":
         assert all(any(counts[name] for counts in bound_counts) for name in bound_counts[0])
+
+
+@pytest.mark.parametrize("backend", list_backend_names())
+@pytest.mark.parametrize(
+    ("options", "max_weight", "target_count"),
+    [
+        ({}, None, 0),
+        ({"dropout": Decimal("0.3"), "column_dropout": Decimal("0.2")}, MAX_SAMPLE_WEIGHT, 0),
+        ({"columns": ("numeric_1", "category_1")}, 100, 1),
+        ({"optimizer": {"backward_sampling": False}, "categorical_cardinalities": ()}, None, 3),
+        ({"optimizer": {"forward_sampling": False}}, 3000, 12),
+        (MONOTONIC, 999, 5),
+        ({"hidden_sizes": (3, 259), "global_batch_size": 5, "steps": 2}, None, 256),
+    ],
+)
+def test_version_3_equals_the_reference(options, max_weight, target_count, backend, monkeypatch):
+    monkeypatch.setenv(BACKEND_VARIABLE, backend)
+    job = build_small_job(**options | {"numerics_version": 3})
+    compare_steps(*build_trainer(summarize_records(job, max_weight, target_count), max_weight))
 
 
 @pytest.mark.parametrize("backend", list_backend_names())

@@ -60,16 +60,18 @@ def build_initial_masters(job, tensor_index, tensor):
     """Return the tensor's masters as a flat row-major list."""
     value_count = tensor.row_count * tensor.column_count
     if tensor.name == "output.bias":
-        counts = job.data.positive_count, job.data.record_count - job.data.positive_count
-        positive, negative = (((count + 1) ** 256).bit_length() for count in counts)
-        limit = get_master_limit(tensor)
-        return [clamp((positive - negative) * 726817, -limit, limit)]
+        limit, biases = get_master_limit(tensor), []
+        for target in job.data.targets or [job.data]:
+            counts = target.positive_count, target.record_count - target.positive_count
+            positive, negative = (((count + 1) ** 256).bit_length() for count in counts)
+            biases.append(clamp((positive - negative) * 726817, -limit, limit))
+        return biases
     if tensor.kind in ("bias", "increments", "offsets"):
         return [0] * value_count
     variance_bits = 56
-    if job.numerics_version == 2 and tensor.name == "output.weight":
+    if job.numerics_version > 1 and tensor.name == "output.weight":
         variance_bits = 52
-    elif job.numerics_version == 2 and tensor_index > 0 and not job.model.residual:
+    elif job.numerics_version > 1 and tensor_index > 0 and not job.model.residual:
         variance_bits = 57
     bound = math.isqrt((3 << variance_bits) // count_active_inputs(job, tensor))
     if tensor.kind == "embedding":
@@ -103,7 +105,8 @@ def get_weight_signs(job, tensor, index):
         input_sign = get_column_sign(job, position // job.model.level_table_width)
     else:
         input_sign = get_unit_sign(position, tensor.column_count)
-    return get_unit_sign(unit, tensor.row_count), input_sign
+    is_output = tensor.name == "output.weight"
+    return 1 if is_output else get_unit_sign(unit, tensor.row_count), input_sign
 
 
 def constrain_draw(job, tensor, index, draw, bound):
@@ -142,9 +145,21 @@ def split_rate(rate, fraction):
     return rate >> (fraction - shift), shift
 
 
+def compute_weight_bits(job):
+    data = job.data
+    count = data.record_count - sum(stop - start for start, stop in data.excluded_ranges)
+    count = sum(target.record_count for target in data.targets) if data.targets else count
+    sums = [target.weight_sums for target in data.targets or [data]]
+    return (sum(map(sum, sums)) // count).bit_length() - 9 if sums[0] else 0
+
+
+def compute_weight_shift(job):
+    return max(0, compute_weight_bits(job)) if job.numerics_version == 3 else 0
+
+
 def choose_scales(job, tensor):
     """Return (step_scale, decay_scale, epsilon_bits)."""
-    data, options = job.data, job.optimizer
+    options = job.optimizer
     learning_rate, weight_decay = Fraction(options.learning_rate), Fraction(options.weight_decay)
     if tensor.kind == "bias":
         return 1, 0, None
@@ -153,8 +168,7 @@ def choose_scales(job, tensor):
     input_factor = Fraction(options.input_learning_rate or learning_rate) / learning_rate
     if tensor.kind == "increments":
         return min(2 * input_factor, 1 / learning_rate), weight_decay, None
-    count = data.record_count - sum(stop - start for start, stop in data.excluded_ranges)
-    weight_bits = (sum(data.weight_sums) // count).bit_length() - 9 if data.weight_sums else 0
+    weight_bits = compute_weight_bits(job) - compute_weight_shift(job)
     if tensor.kind == "weight":
         scale, epsilon_bits = min(1, Fraction(256, count_active_inputs(job, tensor))), None
         if tensor.name == "hidden.0.weight":
@@ -166,7 +180,7 @@ def choose_scales(job, tensor):
         return scale, scale * weight_decay, epsilon_bits
     if tensor.kind == "embedding":
         return Fraction(options.embedding_learning_rate) / learning_rate, weight_decay, weight_bits
-    variance = clamp(Fraction(job.global_batch_size, data.record_count), learning_rate / 2, 1)
+    variance = clamp(Fraction(job.global_batch_size, job.data.record_count), learning_rate / 2, 1)
     deviation = math.isqrt(math.floor(variance * 2**32))
     return Fraction(2**16, 8 * deviation), 1, weight_bits + deviation.bit_length() - 17
 
@@ -283,8 +297,8 @@ def hash_chunk(data):
 
 def hash_tensor(tensor, masters):
     row_count, column_count = tensor.row_count, tensor.column_count
-    if tensor.kind == "embedding":
-        height, width = 65536 // column_count, column_count
+    if "embedding" in tensor.name or "output" in tensor.name:
+        height, width = max(1, 65536 // column_count), 65536
     else:
         height, width = (1, 65536) if row_count == 1 else (256, 256)
     digest = hashlib.sha256(tensor.name.encode() + b"\0")

@@ -11,9 +11,9 @@ import pyarrow as pa
 from exactring.datasets import manifest as formats
 from exactring.datasets.dataset import DatasetSource, PageReader
 from exactring.datasets.key_files import KeyFile
+from exactring.datasets.manifest import TARGET_SCALE
 from exactring.datasets.package import write_dataset_checksums
 from exactring.datasets.remote_dataset import RemoteDataset
-from exactring.datasets.targets import TARGET_SCALE
 from exactring.ingest.dataset_output import STAGED_DATASET_NAME, stage_dataset
 from exactring.ingest.encode.part_commit import commit_parts
 from exactring.ingest.encode.part_writer import PartPlan, PartSummary, pack_rows, write_part

@@ -13,6 +13,7 @@ from operator import mul
 from tests.support.optimizer_reference import (
     ReferenceState,
     clamp,
+    compute_weight_shift,
     derive_key,
     draw_bits,
     list_ignored_inputs,
@@ -35,9 +36,9 @@ def describe_tensors(job):
         tensors.append(Tensor(f"hidden.{index}.weight", "weight", fan_out, fan_in, *weight_format))
         tensors.append(Tensor(f"hidden.{index}.bias", "bias", 1, fan_out, 28, 2**31 - 1, 12))
         fan_in = fan_out
-    fraction = (fan_in.bit_length() - 1) // 2 + 12
-    tensors.append(Tensor("output.weight", "weight", 1, fan_in, fraction, 32639, 19))
-    tensors.append(Tensor("output.bias", "bias", 1, 1, 28, 2**31 - 1, 14))
+    fraction, fan_out = (fan_in.bit_length() - 1) // 2 + 12, len(job.data.targets or [None])
+    tensors.append(Tensor("output.weight", "weight", fan_out, fan_in, fraction, 32639, 19))
+    tensors.append(Tensor("output.bias", "bias", 1, fan_out, 28, 2**31 - 1, 14))
     if width and numeric_count:
         increments = numeric_count, 33 * width, 7, 127, 17
         tensors.append(Tensor("levels.increments", "increments", *increments))
@@ -69,15 +70,28 @@ def scramble_word(word):
     return (word ^ word >> 15) * 0x735A2D97 % 2**32
 
 
-def compute_threshold(job):
+def compute_threshold(job, target=None):
     data = job.data
     count = data.record_count - sum(stop - start for start, stop in data.excluded_ranges)
-    class_counts = count - data.positive_count, data.positive_count
+    if target and target.is_fraction:
+        return 0
+    positive_count, weight_sums = (target or data).positive_count, (target or data).weight_sums
+    class_counts = (target.record_count if target else count) - positive_count, positive_count
     weight = 1 if data.has_weights else 256
-    if data.weight_sums:
-        weight = min(s // max(n, 1) for s, n in zip(data.weight_sums, class_counts, strict=True))
+    if weight_sums:
+        weight = min(s // max(n, 1) for s, n in zip(weight_sums, class_counts, strict=True))
     square = math.isqrt(2**40 * job.global_batch_size * min(class_counts) // count)
-    return min(math.isqrt(square), 6144) * weight // 256
+    unit = min(math.isqrt(square), math.floor((job.optimizer.sampling_threshold or 0.375) * 2**14))
+    return unit * weight // 256 >> compute_weight_shift(job)
+
+
+def find_keep_shift(job, magnitudes):
+    """magnitudes has None for a target that does not count."""
+    return min(
+        max(0, (compute_threshold(job, target) // magnitude).bit_length() - 1)
+        for target, magnitude in zip(job.data.targets or [None], magnitudes, strict=True)
+        if magnitude
+    )
 
 
 def compute_basis(level):
@@ -128,10 +142,14 @@ class ReferenceStep:
         self.dropout_scale = (2**32 + self.keep_limit // 2) // self.keep_limit
         self.totals = [[0] * (t.row_count * t.column_count) for t in state.tensors]
         self.loss_sum = 0
-        self.bound_counts = Counter()
+        self.bound_counts = Counter({"output.logit": 0})
+        term_bits = (job.global_batch_size * job.model.hidden_sizes[0] - 1).bit_length()
+        self.max_exponent = 12
+        if job.numerics_version == 3:
+            self.max_exponent = clamp(43 + self.layers[0].weight_fraction - term_bits, 12, 18)
         self.kept_positions = []
 
-    def add_sample(self, position, levels, categories, label, sample_weight):
+    def run_forward(self, position, levels, categories, label, sample_weight):
         columns = [table[row] for table, row in zip(self.tables, categories, strict=True)]
         if self.level_weights:
             columns[:0] = map(look_up_level, *self.level_weights, levels)
@@ -146,17 +164,25 @@ class ReferenceStep:
         inputs = [list(map(mul, chain(*columns), is_input_kept))]
         for index in range(self.hidden_count):
             inputs.append(self._run_hidden_layer(index, position, inputs[-1]))
-        error = self._compute_error(inputs[-1], label, sample_weight)
+        return self._compute_errors(inputs[-1], label, sample_weight), inputs, is_input_kept
+
+    def add_sample(self, position, levels, categories, *targets):
+        errors, inputs, is_input_kept = self.run_forward(position, levels, categories, *targets)
+        errors = [error or 0 for error in errors]
         if self.job.optimizer.backward_sampling:
-            error = self._sample_error(position, error)
-            if error == 0:
+            errors = self._sample_errors(position, errors)
+            if not any(errors):
                 return
             self.kept_positions.append(position)
-        self._add_layer_gradients(self.hidden_count, [error], inputs[-1])
+        self._add_layer_gradients(self.hidden_count, errors, inputs[-1])
 
         output = self.layers[-1]
-        totals = [round_shift(error * weight, 10) for weight in output.weights[0]]
-        extra_bits = output.weight_fraction - 8
+        shift = max(10, 8 + (len(errors) - 1).bit_length())
+        totals = [
+            sum(round_shift(product, shift) for product in map(mul, errors, column))
+            for column in zip(*output.weights, strict=True)
+        ]
+        extra_bits = output.weight_fraction + 2 - shift
         for index in reversed(range(self.hidden_count)):
             layer = self.layers[index]
             totals = [
@@ -216,27 +242,34 @@ class ReferenceStep:
         self.bound_counts[f"hidden.{index}.activation"] += outputs.count(255)
         return outputs
 
-    def _compute_error(self, inputs, label, sample_weight):
-        layer = self.layers[-1]
-        total = multiply_vectors(layer.weights[0], inputs)
-        total += rescale(layer.biases[0], 28 - 5 - layer.weight_fraction)
-        logit = rescale(total, layer.weight_fraction + 5 - 8)
-        self.bound_counts["output.logit"] += abs(logit) > 3072
-        logit = clamp(logit, -3072, 3072)
-        self.loss_sum += rescale(compute_softplus(-logit if label else logit) * sample_weight, 8)
-        return rescale((compute_sigmoid(logit) - (label << 14)) * sample_weight, 8)
+    def _compute_errors(self, inputs, label, sample_weight):
+        """Return the error of each target, or None if it is masked."""
+        layer, errors = self.layers[-1], []
+        targets = label if self.job.data.targets else [label << 15]
+        for weights, bias, target in zip(layer.weights, layer.biases, targets, strict=True):
+            if target == 65535:
+                errors.append(None)
+                continue
+            total = multiply_vectors(weights, inputs) + rescale(bias, 23 - layer.weight_fraction)
+            logit = rescale(total, layer.weight_fraction + 5 - 8)
+            self.bound_counts["output.logit"] += abs(logit) > 3072
+            logit = clamp(logit, -3072, 3072)
+            loss = compute_softplus(-logit) * target + compute_softplus(logit) * (2**15 - target)
+            self.loss_sum += rescale(rescale(loss, 15) * sample_weight, 8)
+            error = (2 * compute_sigmoid(logit) - target) * sample_weight
+            errors.append(rescale(error, 9 + compute_weight_shift(self.job)))
+        return errors
 
-    def _sample_error(self, position, error):
-        threshold = compute_threshold(self.job)
-        shift = max(0, (threshold // abs(error)).bit_length() - 1) if error else 0
+    def _sample_errors(self, position, errors):
+        shift = find_keep_shift(self.job, map(abs, errors)) if any(errors) else 0
         bits = draw_bits(derive_key(self.job.seed, 3, self.step), position)
-        return error << shift if bits < 2 ** (64 - shift) else 0
+        return [error << shift if bits < 2 ** (64 - shift) else 0 for error in errors]
 
     def _round_deltas(self, key_index, position, totals, extra_bits):
         shift, peak = max(extra_bits, 1), max(map(abs, totals))
         while peak > 127 << shift:
             shift += 1
-        if shift - extra_bits > 12:
+        if shift - extra_bits > self.max_exponent:
             raise OverflowError(f"the deltas below layer {key_index} overflow")
         words = self._draw_words(2, key_index, position, len(totals))
         pairs = zip(totals, words, strict=True)

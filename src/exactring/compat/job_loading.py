@@ -59,7 +59,7 @@ def load_job(
     else:
         assert job_file.data.synthetic is not None
         data, format_version = summarize_synthetic(job_file.data.synthetic), 1
-    warm_start_hash, default_version = None, min(format_version, 2)
+    warm_start_hash, default_version = None, 3 if data.targets else min(format_version, 2)
     if paths.warm_start is not None:
         if read_warm_start is None:
             raise ValueError(f"{job_path} sets model.warm_start: pass read_warm_start")

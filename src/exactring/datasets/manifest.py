@@ -3,6 +3,7 @@
 import hashlib
 import itertools
 import json
+from collections.abc import Iterable
 from pathlib import Path
 from typing import Annotated, Literal
 
@@ -18,6 +19,7 @@ from exactring.job.spec import (
     Index,
     RecordSet,
     Spec,
+    TargetCounts,
     count_included_records,
 )
 from exactring.system.decoding import DECODE_ERRORS
@@ -32,6 +34,7 @@ _MAX_MEAN_KEY_BYTES = 4096
 MISSING_CATEGORY = 0
 OTHER_CATEGORY = 1  # a key that is not in the vocabulary
 RESERVED_CATEGORY_COUNT = 2
+TARGET_SCALE = 1 << 15  # an entry of a target matrix is a fraction times this
 MAX_TARGET_COUNT = 256
 
 ColumnKind = Literal["number", "date", "text"]
@@ -119,6 +122,12 @@ class TargetTotals(Spec, frozen=True, kw_only=True):
     value_sum: Index
     weight_sum: Index
     weighted_value_sum: int
+
+    def __post_init__(self) -> None:
+        if self.value_sum > self.record_count * TARGET_SCALE or not (
+            0 <= self.weighted_value_sum <= self.weight_sum * TARGET_SCALE
+        ):
+            raise ValueError(f"{self} has a mean value outside 0 to {TARGET_SCALE}")
 
 
 class Preprocessing(Spec, frozen=True, kw_only=True):
@@ -271,15 +280,7 @@ def list_preprocessing_files(manifest: Manifest) -> dict[str, str]:
 
 
 def read_data_summary(dataset_path: Path) -> DataSummary:
-    """Raises InputError for a dataset that no numerics version of this release can train."""
     manifest = read_manifest(dataset_path)
-    if targets := manifest.preprocessing.targets:
-        names = ", ".join(f"{target.name!r} ({target.kind})" for target in targets[:3])
-        raise InputError(
-            f"dataset {dataset_path} has a matrix of {len(targets)} target(s), starting with "
-            f"{names}, but numerics versions 1 and 2 train one binary label without a mask; "
-            "prepare it with one --label"
-        )
     columns = manifest.preprocessing.categorical_columns
     ranges, records = manifest.excluded_ranges, manifest.excluded_records
     if len(ranges) > MAX_LISTED_RANGE_COUNT:
@@ -297,4 +298,23 @@ def read_data_summary(dataset_path: Path) -> DataSummary:
         excluded_ranges=ranges,
         excluded_records=records,
         weight_sums=manifest.weight_sums,
+        targets=summarize_targets(manifest.preprocessing, manifest.target_totals or ()) or UNSET,
     )
+
+
+def summarize_targets(
+    preprocessing: Preprocessing, totals: Iterable[TargetTotals]
+) -> tuple[TargetCounts, ...]:
+    counts = []
+    for target, item in zip(preprocessing.targets or (), totals, strict=True):
+        positive_sum = item.weighted_value_sum // TARGET_SCALE
+        weight_sums = item.weight_sum - positive_sum, positive_sum
+        counts.append(
+            TargetCounts(
+                is_fraction=target.kind == "fraction",
+                record_count=item.record_count,
+                positive_count=item.value_sum // TARGET_SCALE,
+                weight_sums=UNSET if preprocessing.weight is None else weight_sums,
+            )
+        )
+    return tuple(counts)

@@ -9,10 +9,8 @@ from collections.abc import Sequence
 import numpy as np
 from numpy.typing import NDArray
 
-from exactring.datasets.manifest import Target
-from exactring.job.arrays import MASKED_TARGET, TARGET_FRACTION, Bytes
-
-TARGET_SCALE = 1 << TARGET_FRACTION
+from exactring.datasets.manifest import TARGET_SCALE, Target
+from exactring.job.arrays import MASKED_TARGET, Batch, Bytes, Int64Array
 
 TargetMatrix = NDArray[np.uint16]
 
@@ -54,6 +52,16 @@ def unpack_targets(
     matrix[:, ~is_fraction] = _VALUES_BY_CODE[bits[:, 0::2] + 2 * bits[:, 1::2]]
     matrix[:, is_fraction] = np.ascontiguousarray(fractions).view("<u2")
     return matrix, np.all((matrix <= TARGET_SCALE) | (matrix == MASKED_TARGET), axis=1)
+
+
+def sum_targets(batch: Batch) -> Int64Array:
+    """Return the fields of TargetTotals for each target, or for the binary label."""
+    weights, totals = batch.weights.astype(np.int64), []
+    for values in batch.labels.T if batch.labels.ndim == 2 else [batch.labels]:
+        is_present = values != np.uint16(MASKED_TARGET)
+        present = values * is_present
+        totals.append([is_present.sum(), present.sum(), weights @ is_present, weights @ present])
+    return np.array(totals, np.int64)
 
 
 def _find_fractions(targets: Sequence[Target]) -> NDArray[np.bool_]:

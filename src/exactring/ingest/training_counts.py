@@ -4,8 +4,11 @@ from collections.abc import Iterator
 
 import numpy as np
 from msgspec import UNSET, UnsetType
+from msgspec.structs import astuple
 
 from exactring.datasets.bitmaps import open_bitmaps
+from exactring.datasets.manifest import TargetTotals, read_manifest, summarize_targets
+from exactring.datasets.targets import sum_targets
 from exactring.job.arrays import Int64Array
 from exactring.job.spec import Job, JobPaths, TrainingCounts
 from exactring.numerics.sampling.excluded_records import ExcludedRecords, collect_excluded_records
@@ -26,22 +29,31 @@ def count_training_records(
     before, after = (collect_excluded_records(job, bitmaps, step) for step in (0, 1))
     if after.included_count == data.record_count:
         return UNSET
-    totals = np.array([data.positive_count, *(data.weight_sums or (0, 0))], np.int64)
+    manifest = read_manifest(paths.dataset) if data.targets and paths.dataset else None
+    if manifest:
+        totals = np.array([astuple(item) for item in manifest.target_totals or ()], object)
+    else:
+        negative_sum, positive_sum = data.weight_sums or (0, 0)
+        label = data.included_count, data.positive_count, negative_sum + positive_sum, positive_sum
+        totals = np.array([label], object)
     if after.included_count < data.included_count:
         from exactring.datasets.source import open_source  # loads Numba
 
         reads_included = 2 * after.included_count < data.included_count
-        source, read_totals = open_source(job, paths.dataset), np.zeros(3, np.int64)
+        source, read_totals = open_source(job, paths.dataset), np.zeros_like(totals)
         for indices in _iterate_indices(before, after, reads_included):
-            _, _, labels, weights = source.read_batch(indices)
-            weight_sums = (weights[labels == label].sum(dtype=np.int64) for label in (0, 1))
-            read_totals += [np.count_nonzero(labels), *weight_sums]
+            read_totals += sum_targets(source.read_batch(indices)).astype(object)
         totals = read_totals if reads_included else totals - read_totals
-    positive_count, negative_sum, positive_sum = totals.tolist()
+    if manifest:
+        names = TargetTotals.__struct_fields__
+        items = [TargetTotals(**dict(zip(names, row, strict=True))) for row in totals]
+        targets = summarize_targets(manifest.preprocessing, items)
+        return TrainingCounts(record_count=after.included_count, positive_count=0, targets=targets)
+    [[_, positive_count, weight_sum, positive_sum]] = totals.tolist()
     return TrainingCounts(
         record_count=after.included_count,
         positive_count=positive_count,
-        weight_sums=(negative_sum, positive_sum) if data.weight_sums else UNSET,
+        weight_sums=(weight_sum - positive_sum, positive_sum) if data.weight_sums else UNSET,
     )
 
 

@@ -167,6 +167,11 @@ def resolve_job(
         raise InputError(f"seed = {job_file.seed} must be below 2**63")
     if data.column_count == 0:
         raise InputError("the data has no numeric and no categorical column")
+    if data.targets and not numerics.objective.has_target_matrix:
+        raise InputError(
+            f"the dataset has a matrix of {len(data.targets)} target(s), but numerics_version "
+            f"{version} trains one binary label without a mask; set numerics_version = 3"
+        )
     synthetic = job_file.data.synthetic
     if synthetic is not None:
         synthetic = msgspec.structs.replace(synthetic, default_rate=_check_default_rate(synthetic))

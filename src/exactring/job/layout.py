@@ -82,6 +82,7 @@ class Layout:
         self.layer_count = len(job.model.hidden_sizes) + 1
         self.is_input_ignored = _mark_ignored_inputs(job)
         self.target_count = len(job.data.targets or ()) or 1
+        self.target_byte_count = 2 * len(job.data.targets or ()) or 1  # of a record in a Batch
         widths = [self.input_size, *job.model.hidden_sizes, self.target_count]
         dense_tensors = list(_describe_layers(widths, int(self.is_input_ignored.sum())))
         self.level_tensors = _describe_level_tables(job)

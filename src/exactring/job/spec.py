@@ -200,6 +200,10 @@ class OptimizerSpec(Spec, frozen=True, kw_only=True):
     forward_sampling: bool | UnsetType = UNSET  # this and the following keys: version 3
     pilot: PilotSpec | UnsetType = UNSET  # set exactly with forward_sampling
     sampling_threshold: Decimal | UnsetType = UNSET  # the largest unit of the keep probability
+    algorithm: Literal["muon", "adamw"] | UnsetType = UNSET  # of the hidden weights
+    hidden_learning_rate: Decimal | UnsetType = UNSET
+    level_learning_rate: Decimal | UnsetType = UNSET
+    beta1: Decimal | UnsetType = UNSET
 
 
 class Job(Spec, frozen=True, kw_only=True):

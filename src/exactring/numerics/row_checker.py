@@ -28,7 +28,7 @@ class RowChecker:
                 *[((_GROUP_ROW_COUNT,), np.int64)] * 2,
                 ((_GROUP_ROW_COUNT, level_count), np.int8),
                 ((_GROUP_ROW_COUNT, len(widths)), np.int32),
-                ((_GROUP_ROW_COUNT,), np.uint8),
+                ((_GROUP_ROW_COUNT, layout.target_byte_count), np.uint8),
                 ((_GROUP_ROW_COUNT,), np.int32),
                 ((_GROUP_ROW_COUNT * int(widths.sum()),), np.uint8),
             ]

@@ -255,7 +255,8 @@ class SliceTrainer:
                     sampler.reserve_rows(capacity)
                 part_count = -(-len(positions) // (capacity - sampler.row_count))
                 part = positions[: -(-len(positions) // part_count)]
-                sampler.run_forward(step, part, read_batch(part.start, part.stop), wait_for_units)
+                span = part.start, part.stop
+                sampler.run_forward(step, np.arange(*span), read_batch(*span), wait_for_units)
                 self._has_dense_sums &= part.start != first_position
                 positions = positions[len(part) :]
             self._statistics += sampler.get_statistics()

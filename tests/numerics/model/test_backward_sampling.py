@@ -9,7 +9,7 @@ from exactring.job.arrays import UNIT_SAMPLE_WEIGHT
 from exactring.job.layout import ERROR_FRACTION
 from exactring.kernels.threads import ThreadPool
 from exactring.numerics.model.gradients.keep_probability import (
-    compute_threshold,
+    compute_thresholds,
     estimate_backward_share,
 )
 from exactring.numerics.model.statistics import LOSS_INDEX, summarize_backward_samples
@@ -95,8 +95,8 @@ def test_threshold_equals_the_reference_and_is_at_most_the_largest_error(batch_s
         job, largest_weight = replace(job, data=replace(job.data, has_weights=True)), 1
     elif class_weights:
         job, largest_weight = set_weight_sums(job, *class_weights), min(class_weights)
-    assert compute_threshold(job) == compute_reference_threshold(job)
-    assert compute_threshold(job) <= (largest_weight << ERROR_FRACTION) // UNIT_SAMPLE_WEIGHT
+    assert compute_thresholds(job)[0] == compute_reference_threshold(job)
+    assert compute_thresholds(job)[0] <= (largest_weight << ERROR_FRACTION) // UNIT_SAMPLE_WEIGHT
 
 
 @pytest.mark.parametrize("batch_size", [100, 4096, 65_536])

@@ -101,7 +101,7 @@ def test_wrong_result_that_no_checksum_sees_fails_in_every_checked_row(name):
 def select_positions(key, thread_count, traces):
     row_count, no_tables = len(traces), np.empty(0, np.int64)
     batch = [np.zeros((row_count, 0), t) for t in (np.int8, np.int32)]
-    batch += [np.zeros(row_count, t) for t in (np.uint8, np.int32)]
+    batch += [np.zeros((row_count, 1), np.uint8), np.zeros(row_count, np.int32)]
     tables = np.empty(0, np.uint8), no_tables, no_tables
     quota = key, thread_count, MIN_ROWS_PER_THREAD
     return list_positions(select_rows(*quota, np.arange(row_count), traces, *batch, *tables), 21)

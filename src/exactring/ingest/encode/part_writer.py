@@ -21,6 +21,7 @@ import pyarrow.compute as pc
 
 from exactring.datasets.manifest import KeyType, Preprocessing
 from exactring.datasets.pages import PageLayout, pack_records, plan_pages
+from exactring.datasets.targets import sum_targets
 from exactring.ingest.dataset_output import get_part_directory
 from exactring.ingest.encode.group_writer import (
     Fragment,
@@ -30,7 +31,7 @@ from exactring.ingest.encode.group_writer import (
 )
 from exactring.ingest.sources.chunk import Mask
 from exactring.ingest.sources.lines import join_lines
-from exactring.job.arrays import MASKED_TARGET, Batch, Bytes, Int64Array
+from exactring.job.arrays import Batch, Bytes, Int64Array
 from exactring.object_store import S3Path
 from exactring.object_store.exclusive_upload import upload_immutable_file
 from exactring.system.files import open_output, sync_directory, sync_file
@@ -112,7 +113,7 @@ def pack_rows(
         if (line_count := np.count_nonzero(lines == ord("\n"))) != len(records):
             raise ValueError(f"key column {name!r} has {line_count} lines for {len(records)} rows")
         contents.append(lines)
-    return PackedRows(contents, is_included, _sum_targets(batch))
+    return PackedRows(contents, is_included, sum_targets(batch))
 
 
 def write_part(plan: PartPlan, first_index: int, chunks: Iterable[PackedRows]) -> PartSummary:
@@ -180,12 +181,3 @@ def _store_part(writer: GroupWriter, output: BinaryIO, plan: PartPlan) -> FileSu
         Path(output.name).replace(target / name)
         sync_directory(target)
     return FileSummary(writer.head, writer.get_tail(), name, byte_count, entries)
-
-
-def _sum_targets(batch: Batch) -> Int64Array:
-    weights, totals = batch.weights.astype(np.int64), []
-    for values in batch.labels.T if batch.labels.ndim == 2 else [batch.labels]:
-        is_present = values != np.uint16(MASKED_TARGET)
-        present = values * is_present
-        totals.append([is_present.sum(), present.sum(), weights @ is_present, weights @ present])
-    return np.array(totals, np.int64)

@@ -182,8 +182,8 @@ class ComputeWeights:
         for index, tensor in enumerate(layout.tensors):
             chunks = slice(*layout.tensor_chunk_starts[index : index + 2])
             _, rows, _, columns, locations[chunks, _COLUMN_COUNT] = layout.chunk_table[chunks].T
-            if tensor in plain_arrays:
-                offsets = (rows * tensor.column_count + columns) * tensor.compute_width
+            if tensor in plain_arrays:  # chunk after chunk
+                offsets = locations[chunks, _BYTE_COUNT].cumsum() - locations[chunks, _BYTE_COUNT]
                 locations[chunks, _OFFSET] = self.get_offset(plain_arrays[tensor]) + offsets
                 continue
             for field, panels, across, along in (
@@ -206,7 +206,8 @@ def _describe_panels(width: int, depth: int) -> tuple[tuple[int, ...], type]:
 
 
 def _describe_plain(tensor: Tensor) -> tuple[tuple[int, ...], str]:
-    value_count = round_up(tensor.row_count * tensor.column_count, PANEL_WIDTH)
+    padding_count = -tensor.column_count % PANEL_WIDTH if tensor.kind == "weight" else 0
+    value_count = round_up(tensor.row_count * tensor.column_count + padding_count, PANEL_WIDTH)
     return (value_count,), f"i{tensor.compute_width}"
 
 

@@ -44,7 +44,7 @@ class EarlyResults(NamedTuple):
 
 
 class _EarlyRun(NamedTuple):
-    first_position: Integer
+    positions: Int64s1D
     dropout_key: Integer
     stop_unit: Integer
     block_starts: Int64s1D
@@ -61,7 +61,7 @@ class EarlyBlocks:
         self,
         wait_for_units: WaitForUnits,
         dropout_key: int,
-        first_position: int,
+        positions: Int64Array,
         block_starts: Int64Array,
         batch: Batch,
     ) -> EarlyResults:
@@ -72,7 +72,7 @@ class EarlyBlocks:
         results = EarlyResults(self._activations[:count], statistics, 0)
         while stop_unit != ALL_UNITS:
             is_valid = np.zeros(count, np.int64)
-            run = _EarlyRun(first_position, dropout_key, stop_unit, block_starts, is_valid)
+            run = _EarlyRun(positions, dropout_key, stop_unit, block_starts, is_valid)
             address = self._pool.get_thread_state_address()
             _run_blocks(address, self._network, run, results, batch.levels, batch.categories)
             if not is_valid.all():
@@ -104,11 +104,8 @@ def _run_block(
 ) -> None:
     start, stop = run.block_starts[index], run.block_starts[index + 1]
     samples = levels[start:stop], categories[start:stop]
-    keys = (
-        np.uint64(run.dropout_key),
-        np.arange(run.first_position + start, run.first_position + stop),
-    )
-    outputs = results.activations[index], np.empty(stop - start, np.int32)
+    keys = np.uint64(run.dropout_key), run.positions[start:stop]
+    outputs = results.activations[index], np.empty(0, np.int32)  # no logits
     units = results.unit_count, run.stop_unit
     run.is_valid[index] = run_forward_units(
         thread_state_address, network, *samples, *keys, *outputs, results.statistics[index], *units

@@ -1,10 +1,12 @@
 """The forward pass over a block of rows, shared by training and inference."""
 
+from typing import Any
+
 import numpy as np
 from numba import types
 from numpy.typing import NDArray
 
-from exactring.job.arrays import MISSING_LEVEL, Batch, Bytes, Int8Array, Int32Array, Int64Array
+from exactring.job.arrays import MISSING_LEVEL, Bytes, Int8Array, Int32Array, Int64Array
 from exactring.job.layout import ACTIVATION_FRACTION, INPUT_FRACTION, MASTER_FRACTION
 from exactring.kernels.gemm import (
     PANEL_WIDTH,
@@ -34,9 +36,10 @@ from exactring.kernels.sparse_gemm import allocate_products, multiply_rows
 from exactring.numerics.model import formats
 from exactring.numerics.model.checks.block_checksums import predict_product_sum
 from exactring.numerics.model.column_dropout import fill_dropped_columns
-from exactring.numerics.model.formats import ACTIVATION_LIMIT, DROPOUT_FRACTION, LOGIT_FRACTION
+from exactring.numerics.model.formats import ACTIVATION_LIMIT, DROPOUT_FRACTION
 from exactring.numerics.model.level_tables import write_level_inputs
 from exactring.numerics.model.network import NETWORK_TYPE, Layer, Network, choose_task_width
+from exactring.numerics.model.output_layer import run_output_layer
 from exactring.numerics.model.statistics import BALANCE_INDEX, FIRST_SATURATION_INDEX, LAYER_STRIDE
 
 UNIT_INCREMENT = 0x9E3779B9  # consecutive units add this to a sample's 32 random bits
@@ -186,20 +189,6 @@ def _predict_layer_products(network: Network, layer: Layer, inputs: Bytes, row_c
     return predict_product_sum(inputs.view(np.int8), *shape, weight_sums, offset)
 
 
-@helper_kernel
-def _run_output_layer(
-    inputs: Bytes, weights: NDArray[np.int16], bias: int, weight_fraction: int, logits: Int32Array
-) -> None:
-    fraction = weight_fraction + ACTIVATION_FRACTION
-    scaled_bias = ((bias << fraction + 1 >> MASTER_FRACTION) + 1) >> 1
-    shift = fraction - LOGIT_FRACTION
-    for row in range(len(logits)):
-        total = np.int64(scaled_bias)
-        for column in range(len(weights)):
-            total += np.int32(inputs[row, column]) * np.int32(weights[column])
-        logits[row] = (total + (1 << shift - 1)) >> shift
-
-
 @compile_kernel(
     types.boolean(
         types.int64,
@@ -237,7 +226,7 @@ def run_forward_units(
     is inside layer 0. activations has whole tiles of rows of network.row_stride bytes, with the
     results of all earlier units. Only dropout reads positions, the rows' indices in the batch.
     """
-    input_sums = np.zeros(len(logits), np.int32)
+    input_sums = np.zeros(len(levels), np.int32)
     if first_unit == 0:
         samples = levels, categories, dropout_key, positions
         if not _encode_inputs(network, *samples, activations[0], input_sums):
@@ -251,11 +240,11 @@ def run_forward_units(
             continue
         if stop == layer.fan_out:
             statistics[BALANCE_INDEX] -= _predict_layer_products(
-                network, layer, activations[index], len(logits)
+                network, layer, activations[index], len(levels)
             )
-        width = choose_task_width(len(logits), layer.fan_in)
+        width = choose_task_width(len(levels), layer.fan_in)
         left = activations[index]
-        groups = group_rows(network.backend, left, len(logits), layer.fan_in, stop - start)
+        groups = group_rows(network.backend, left, len(levels), layer.fan_in, stop - start)
         inputs = left, groups, input_sums, draw_bits(dropout_key, index), positions
         outputs = (
             activations[index + 1],
@@ -267,16 +256,20 @@ def run_forward_units(
             (width, (start, stop), network, layer, *inputs, *outputs),
         )
     if stop_unit == ALL_UNITS:
-        weights, bias = network.output_weights, network.output_bias[0]
-        _run_output_layer(activations[-1], weights, bias, network.output_fraction, logits)
+        run_output_layer(network, activations[-1], logits)
     return True
 
 
-def check_batch_shapes(network: Network, batch: Batch, row_count: int) -> None:
+def check_batch_shapes(network: Network, batch: tuple[NDArray[Any], ...], row_count: int) -> None:
+    """batch has the arrays of view_target_bytes, or the first of them."""
     shapes = [array.shape for array in batch]
-    column_counts = network.numeric_column_count, len(network.table_widths)
-    expected_shapes = [*((row_count, count) for count in column_counts), (row_count,), (row_count,)]
-    if shapes != expected_shapes:
+    column_counts = (
+        network.numeric_column_count,
+        len(network.table_widths),
+        network.target_byte_count,
+    )
+    expected_shapes = [*((row_count, count) for count in column_counts), (row_count,)]
+    if shapes != expected_shapes[: len(shapes)]:
         raise ValueError(f"the batch's arrays have shapes {shapes}, expected {expected_shapes}")
 
 

@@ -36,14 +36,14 @@ class Predictor:
         build_entries(self._network.level_tables)
 
     def compute_logits(self, batch: Batch, pool: ThreadPool | None) -> Int32Array:
-        """Return one unclipped logit per record at formats.LOGIT_FRACTION.
+        """Return one unclipped logit per record at formats.LOGIT_FRACTION, or a row of several.
 
         Without a pool, only the calling thread computes.
         """
         layout, network = self._layout, self._network
         thread_count = pool.thread_count if pool else 1
-        logits = np.empty(len(batch.levels), np.int32)
-        check_batch_shapes(network, batch, len(logits))
+        logits = np.empty((len(batch.levels), layout.target_count), np.int32)
+        check_batch_shapes(network, batch[:2], len(logits))
         starts = find_block_starts(network, len(logits), thread_count).tolist()
         blocks = list(map(range, starts, starts[1:]))
         block_rows = round_up(max(map(len, blocks), default=0), TILE_ROWS)
@@ -56,7 +56,7 @@ class Predictor:
             for rows in blocks[thread_index::thread_count]:
                 block = slice(rows.start, rows.stop)
                 inputs = batch.levels[block], batch.categories[block], np.uint64(0), _NO_POSITIONS
-                outputs = activations, logits[block], counts
+                outputs = activations, logits[block].ravel(), counts
                 if not run_forward_units(NO_THREAD_STATE, network, *inputs, *outputs, 0, ALL_UNITS):
                     raise build_category_error(network)
 
@@ -64,7 +64,7 @@ class Predictor:
             run_thread(0)
         else:
             pool.run_tasks(run_thread, min(thread_count, len(blocks)))
-        return logits
+        return logits.ravel() if layout.target_count == 1 else logits
 
 
 def compute_logits(

@@ -18,10 +18,10 @@ from exactring.numerics.model.forward import build_category_error, check_batch_s
 from exactring.numerics.model.gradients import weight_gradients
 from exactring.numerics.model.gradients.backward_sampler import KeptRows
 from exactring.numerics.model.gradients.embedding_gradients import EmbeddingDeltas
-from exactring.numerics.model.gradients.keep_probability import compute_threshold
 from exactring.numerics.model.gradients.tile_operands import allocate_operands
 from exactring.numerics.model.level_tables import SUM_COUNT_PER_COLUMN
 from exactring.numerics.model.network import Network, find_block_starts
+from exactring.numerics.model.output_layer import view_target_bytes
 from exactring.numerics.model.row_blocks import LayerRun, Workspaces, run_blocks
 from exactring.numerics.model.statistics import TRACE_COLUMN_COUNT, get_statistic_count
 
@@ -73,11 +73,10 @@ class MicroBatch:
         self.packed_bytes_per_row = self._unit_count + self._input_count
         self.workspace_bytes_per_row = (layout.layer_count + 2) * self._network.row_stride
         self._takes_kept_rows = takes_kept_rows
-        self._threshold = compute_threshold(job) if job.optimizer.backward_sampling else 0
         self.lowest_layer = 0  # the layers from this one up are finished
         self._active_count = 0  # of workspaces
         # The sums of the biases and the output layer, and then those of the level tables.
-        self._layer_sum_count = self._unit_count + len(network.output_weights) + 1
+        self._layer_sum_count = self._unit_count + len(network.output_weights) + layout.target_count
         level_value_count = sum(t.row_count * t.column_count for t in layout.level_tensors)
         self._vector_sums = np.zeros(
             (self._layer_sum_count + level_value_count) * sums_gradients, np.int64
@@ -104,10 +103,10 @@ class MicroBatch:
             errors, traces, kept_activations = rows.errors, rows.traces, rows.activations
             self._batch = Batch(rows.levels, rows.categories, rows.labels, rows.sample_weights)
         else:
-            check_batch_shapes(self._network, rows.batch, len(rows.positions))
-            errors, kept_activations = np.empty(len(positions), np.int32), _NO_ACTIVATIONS
+            self._batch, kept_activations = view_target_bytes(rows.batch), _NO_ACTIVATIONS
+            check_batch_shapes(self._network, self._batch, len(positions))
+            errors = np.empty((len(positions), self._layout.target_count), np.int32)
             traces = np.empty((len(positions), TRACE_COLUMN_COUNT), np.int64)
-            self._batch = rows.batch
         block_starts = find_block_starts(self._network, len(positions), self._pool.thread_count)
         self._reserve_buffers((block_starts[1:] - block_starts[:-1]).tolist(), is_layered)
         self._embeddings, self.lowest_layer = embeddings, self._layout.layer_count
@@ -118,7 +117,6 @@ class MicroBatch:
             kept_activations=kept_activations,
             first_sample=first_sample,
             **self._derive_keys(step),
-            threshold=self._threshold,
             top_layer=self.lowest_layer,
             bottom_layer=self.lowest_layer,
             workspace_count=self._active_count,
@@ -185,7 +183,7 @@ class MicroBatch:
         return {name: derive_signed_key(self._seed, stream, step) for name, stream in _KEY_STREAMS}
 
     def _reserve_buffers(self, block_sizes: list[int], is_layered: bool) -> None:
-        padding_count = weight_gradients.EXPONENT_COUNT  # each exponent fills whole quads
+        padding_count = self._network.max_exponent + 1  # each exponent fills whole quads
         quad_count = sum(min(size, size // 4 + padding_count) for size in block_sizes)
         if quad_count > (capacity := self.operands.quad_exponents.shape[1]):
             # A slice that has grown once follows measured speeds, and will grow again.

@@ -8,6 +8,7 @@ from numba import from_dtype
 from exactring.job.arrays import Int64Array
 from exactring.job.layout import Layout
 from exactring.job.spec import Job
+from exactring.job.targets import compute_weight_shift
 from exactring.kernels.backend import get_backend_index
 from exactring.kernels.buffers import compute_row_stride, round_up
 from exactring.kernels.gemm import PANEL_WIDTH, TILE_ROWS
@@ -23,6 +24,7 @@ from exactring.kernels.signatures import (
 )
 from exactring.numerics.model import formats
 from exactring.numerics.model.compute_weights import ComputeWeights
+from exactring.numerics.model.gradients.keep_probability import compute_thresholds
 from exactring.numerics.model.level_tables import LevelTables, allocate_level_tables
 
 _BLOCK_BYTES = 1 << 19  # a row block's inputs stay in L2 while the weights stream past
@@ -51,9 +53,16 @@ class Network(NamedTuple):
     storage: Bytes1D  # all compute weights; this keeps the layers' addresses valid
     words: Int32s1D  # the same memory
     weight_sums: Int32s1D  # of the hidden matrices; a trainer sets them before each slice
-    output_weights: Int16s1D  # padded with zeros to whole panels
+    output_weights: Int16s1D  # row-major; only the last row is padded to whole panels
     output_bias: Int32s1D
     output_fraction: Integer
+    output_width: Integer  # the inputs of the output layer, padded to whole panels
+    output_product_shift: Integer
+    target_count: Integer
+    target_byte_count: Integer
+    weight_shift: Integer
+    max_exponent: Integer
+    thresholds: Int64s1D  # of backward sampling, by target; 0 keeps every error
     numeric_column_count: Integer
     level_tables: Annotated[LevelTables, describe_tuple(LevelTables)]
     column_starts: Int64s1D  # each column's first input, and the input count; for version 2
@@ -96,6 +105,13 @@ def describe_network(
         output_weights=weights.output_weights,
         output_bias=weights.output_bias,
         output_fraction=formats.get_output_fraction(layout),
+        output_width=round_up(job.model.hidden_sizes[-1], PANEL_WIDTH),
+        output_product_shift=formats.compute_output_product_shift(layout),
+        target_count=layout.target_count,
+        target_byte_count=layout.target_byte_count,
+        weight_shift=compute_weight_shift(job),
+        max_exponent=formats.compute_max_exponent(job, layout),
+        thresholds=compute_thresholds(job) * bool(job.optimizer.backward_sampling),
         numeric_column_count=job.data.numeric_column_count,
         level_tables=level_tables,
         column_starts=np.cumsum([0, *widths]),
@@ -127,7 +143,7 @@ def find_block_starts(network: Network, row_count: int, thread_count: int) -> In
 def get_input_width(network: Network, layer_index: int) -> int:
     """Return the input count of a hidden layer, or the padded one of the output layer."""
     if layer_index == len(network.layers):
-        return len(network.output_weights)
+        return network.output_width
     return int(network.layers[layer_index].fan_in)
 
 

@@ -13,7 +13,7 @@ from exactring.kernels.parallel import parallel_kernel
 from exactring.kernels.signatures import (
     Bytes3D,
     Bytes4D,
-    Int32s1D,
+    Int32s2D,
     Int32s3D,
     Int64s1D,
     Int64s2D,
@@ -25,12 +25,12 @@ from exactring.kernels.signatures import (
 from exactring.numerics.model.checks.block_checksums import sum_samples
 from exactring.numerics.model.forward import ALL_UNITS, run_forward_units
 from exactring.numerics.model.gradients.backward import Block, Workspace, run_backward_block
-from exactring.numerics.model.gradients.deltas import compute_errors
 from exactring.numerics.model.gradients.embedding_gradients import EmbeddingDeltas
-from exactring.numerics.model.gradients.keep_probability import sample_error
+from exactring.numerics.model.gradients.keep_probability import sample_errors
 from exactring.numerics.model.gradients.weight_gradients import PackedOperands, plan_passes
 from exactring.numerics.model.level_tables import store_level_gradients
 from exactring.numerics.model.network import NETWORK_TYPE, Network
+from exactring.numerics.model.output_layer import compute_errors
 from exactring.numerics.model.statistics import (
     BALANCE_INDEX,
     DENSE_TOTAL_INDEX,
@@ -60,14 +60,13 @@ class LayerRun(NamedTuple):
     """
 
     positions: Int64s1D  # of each row in the step's batch
-    errors: Int32s1D  # the forward pass writes them
+    errors: Int32s2D  # the forward pass writes them
     traces: Int64s2D
     kept_activations: Bytes3D  # those of KeptRows; empty if it goes forward
     first_sample: Integer  # the first row in EmbeddingDeltas
     rounding_key: Integer  # the step's keys, as signed numbers
     dropout_key: Integer
     sampling_key: Integer
-    threshold: Integer  # of sample_error, for rows that go forward; 0 keeps every error
     top_layer: Integer  # the call runs top_layer down to bottom_layer, both included
     bottom_layer: Integer
     workspace_count: Integer  # one per block, or else one per thread
@@ -111,13 +110,13 @@ def _run_thread(
         traces = run.traces[start:stop]
         inputs = levels[start:stop], categories[start:stop]
         if run.top_layer == len(network.layers) and not is_sampled:
-            logits, key = np.empty(stop - start, np.int32), np.uint64(run.dropout_key)
+            logits = np.empty((stop - start) * network.target_count, np.int32)
             activations, statistics = workspace.activations, workspace.statistics
             if not run_forward_units(
                 thread_state_address,
                 network,
                 *inputs,
-                key,
+                np.uint64(run.dropout_key),
                 positions,
                 activations,
                 logits,
@@ -128,10 +127,10 @@ def _run_thread(
                 fetch_and_add(counters, _FAILURE_COUNT, 1)
                 return
             targets = labels[start:], sample_weights[start:]
-            compute_errors(logits, *targets, errors, traces, statistics)
+            compute_errors(network, logits, *targets, errors, traces, statistics)
             for row, position in enumerate(positions):
-                error, key = int(errors[row]), np.uint64(run.sampling_key)
-                errors[row] = sample_error(error, run.threshold, key, position)
+                key = np.uint64(run.sampling_key)
+                sample_errors(errors, row, network.thresholds, key, position)
                 traces[row, TRACE_FORWARD_THREAD] = thread_index
         for row in range(len(traces)):
             traces[row, TRACE_BACKWARD_THREAD] = thread_index
@@ -155,7 +154,7 @@ def _run_thread(
         *map(describe_tuple, (Workspaces, PackedOperands, EmbeddingDeltas, LayerRun)),
         describe_input(types.int8, 2),
         describe_input(types.int32, 2),
-        describe_input(types.uint8, 1),
+        describe_input(types.uint8, 2),
         describe_input(types.int32, 1),
     )
 )
@@ -190,7 +189,7 @@ def run_blocks(
         workspaces.statistics[0, DENSE_TOTAL_INDEX] += run.level_gradients.sum() - total
     if counters[_FAILURE_COUNT]:
         return False
-    output_start = len(sums) - len(network.output_weights) - 1
+    output_start = len(sums) - len(network.output_weights) - network.target_count
     for layer_index in range(run.bottom_layer, run.top_layer + 1):
         start, stop = output_start, len(sums)
         if layer_index < len(layers):

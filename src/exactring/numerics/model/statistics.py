@@ -5,7 +5,7 @@ from typing import NamedTuple
 from exactring.job.arrays import Int64Array
 from exactring.job.layout import DELTA_FRACTION, Layout
 from exactring.job.spec import Job
-from exactring.numerics.model.formats import LOSS_FRACTION, MANTISSA_LIMIT, MAX_EXPONENT
+from exactring.numerics.model.formats import LOSS_FRACTION, MANTISSA_LIMIT, compute_max_exponent
 
 LOSS_INDEX = 0
 CLIPPED_LOGITS_INDEX = 1
@@ -60,7 +60,7 @@ def _describe_overflow(job: Job, layout: Layout, counts: list[int]) -> str | Non
     for index in reversed(range(EMBEDDING_LAYER, layout.layer_count - 1)):
         if sample_count := counts[FIRST_OVERFLOW_INDEX + LAYER_STRIDE * index]:
             tensor = "embedding" if index == EMBEDDING_LAYER else f"hidden.{index}"
-            limit = (MANTISSA_LIMIT << MAX_EXPONENT) >> DELTA_FRACTION
+            limit = (MANTISSA_LIMIT << compute_max_exponent(job, layout)) >> DELTA_FRACTION
             weight_advice = ", or scale the sample weights down" if job.data.has_weights else ""
             return (
                 f"the deltas of {tensor} exceed {limit} in {sample_count} of "

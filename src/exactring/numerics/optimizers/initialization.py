@@ -29,7 +29,10 @@ def initialize_master(job: Job, layout: Layout, chunk_index: int) -> Int32Array:
         _draw_uniform(master, key, first_index, tensor.column_count, bound)
     elif tensor.layer_index == layout.layer_count - 1:
         limit = get_master_limit(tensor)
-        master[:] = max(-limit, min(_compute_prior_logit(job), limit))
+        counts = job.get_training_counts()
+        classes = [(item.positive_count, item.record_count) for item in counts.targets or ()]
+        classes = classes or [(counts.positive_count, job.get_epoch_size())]
+        master[:] = np.clip([_compute_prior_logit(*item) for item in classes], -limit, limit)
     if tensor.ignored_input_count:
         master[:, layout.is_input_ignored[chunk.slices[1]]] = 0
     if job.model.monotonic and tensor.kind == "weight":
@@ -49,12 +52,11 @@ def _get_uniform_bound(job: Job, tensor: Tensor) -> int:
     return math.isqrt(3 * variance // tensor.fan_in)
 
 
-def _compute_prior_logit(job: Job) -> int:
+def _compute_prior_logit(positive_count: int, record_count: int) -> int:
     """Return ln((positive_count + 1) / (negative_count + 1)), to within 0.003."""
-    positive_count = job.get_training_counts().positive_count
     positive_log, negative_log = (
         int((count + 1) ** (1 << _LOG_FRACTION)).bit_length()
-        for count in (positive_count, job.get_epoch_size() - positive_count)
+        for count in (positive_count, record_count - positive_count)
     )
     return (positive_log - negative_log) * _LN_2
 

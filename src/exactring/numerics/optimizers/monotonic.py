@@ -102,13 +102,15 @@ def _build_weight_codes(job: Job, layout: Layout, chunk: Chunk) -> Bytes:
 
 
 def _list_signs(job: Job, layout: Layout, layer_index: int) -> Int8Array:
-    """Return the signs of a layer's inputs. The layer after the output layer has the logit."""
+    """Return the signs of a layer's inputs. The layer after the output layer has the logits."""
     if layer_index == 0:
         signs, width = np.zeros(layout.input_size, np.int8), job.model.level_table_width or 0
         for item in job.model.monotonic or ():
             signs[item.index * width : (item.index + 1) * width] = item.sign
         return signs
-    unit_count = (*job.model.hidden_sizes, 1)[layer_index - 1]
+    if layer_index == layout.layer_count:
+        return np.ones(layout.target_count, np.int8)
+    unit_count = job.model.hidden_sizes[layer_index - 1]
     units = np.arange(unit_count)
     return np.where(units < count_signed_units(unit_count), 1 - units % 2 * 2, 0).astype(np.int8)
 

@@ -7,10 +7,10 @@ import math
 from fractions import Fraction
 from typing import NamedTuple
 
-from exactring.job.arrays import UNIT_SAMPLE_WEIGHT
 from exactring.job.layout import Tensor
 from exactring.job.numerics import get_numerics
 from exactring.job.spec import Job
+from exactring.job.targets import compute_mean_weight_bits, compute_weight_shift
 
 _FULL_RATE_FAN_IN = 256
 _INCREMENT_STEP_SCALE = 2
@@ -69,9 +69,5 @@ def _choose_offset_rates(job: Job) -> TensorRates:
 
 
 def _get_weight_bits(job: Job) -> int:
-    """Return log2 of the mean sample weight, rounded down; 0 if it is not known."""
-    counts = job.get_training_counts()
-    if not counts.weight_sums:
-        return 0
-    mean_weight = sum(counts.weight_sums) // counts.record_count
-    return mean_weight.bit_length() - UNIT_SAMPLE_WEIGHT.bit_length()
+    """Return log2 of the mean factor of the errors, rounded down; 0 if it is not known."""
+    return compute_mean_weight_bits(job) - compute_weight_shift(job)

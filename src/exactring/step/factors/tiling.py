@@ -180,7 +180,7 @@ def _count_groups(cluster: ClusterShape, group_size: int) -> int:
 
 def _list_matrix_layers(layout: Layout) -> list[int]:
     """Return the hidden layers whose chunks are tiles: all but those of a single unit."""
-    return [t.layer_index for t in layout.tensors if t.kind == "weight" and t.row_count > 1]
+    return [i for i in range(layout.layer_count - 1) if layout.tensors[2 * i].row_count > 1]
 
 
 def _list_layer_chunks(layout: Layout, layer_index: int) -> Int64Array:

@@ -67,7 +67,9 @@ def sum_samples(
     """Return the sum of all that the backward pass knows about some kept rows, but activations."""
     total, flat_levels, flat_categories = 0, levels.ravel(), categories.ravel()
     for row in range(len(positions)):
-        total += positions[row] + (positions[row] >> 32) + errors[row]
+        total += positions[row] + (positions[row] >> 32)
+        for index in range(errors.shape[1]):
+            total += errors[row, index]
     for index in range(len(flat_levels)):
         total += flat_levels[index]
     for index in range(len(flat_categories)):

@@ -22,9 +22,10 @@ from exactring.job.layout import (
     Layout,
 )
 from exactring.job.spec import Job
+from exactring.job.targets import compute_weight_shift
 from exactring.numerics.model import formats
 from exactring.numerics.model.formats import ACTIVATION_LIMIT, MANTISSA_LIMIT
-from exactring.numerics.model.gradients.keep_probability import compute_threshold
+from exactring.numerics.model.gradients.keep_probability import compute_thresholds
 
 _INT64_LIMIT = 2**63 - 1
 _BACKWARD_LIMIT = MANTISSA_LIMIT << formats.MAX_ROUNDING_SHIFT
@@ -54,12 +55,14 @@ def prove_bounds(job: Job, layout: Layout) -> dict[str, float]:
 def _compute_largest_error(job: Job) -> int:
     largest_error = (_get_largest_sample_weight(job) << ERROR_FRACTION) // UNIT_SAMPLE_WEIGHT
     if job.optimizer.backward_sampling:  # it multiplies an error up to its threshold
-        return max(largest_error, compute_threshold(job))
+        return max(largest_error, int(compute_thresholds(job).max()))
     return largest_error
 
 
 def _get_largest_sample_weight(job: Job) -> int:
-    return MAX_SAMPLE_WEIGHT if job.data.has_weights else UNIT_SAMPLE_WEIGHT
+    """Return the bound of a weight that is divided by its keep probability and 2**weight_shift."""
+    is_weighted = job.data.has_weights or job.optimizer.forward_sampling
+    return MAX_SAMPLE_WEIGHT if is_weighted else UNIT_SAMPLE_WEIGHT
 
 
 def _bound_sample_sums(job: Job, layout: Layout) -> Iterator[_Bound]:
@@ -86,21 +89,24 @@ def _bound_sample_sums(job: Job, layout: Layout) -> Iterator[_Bound]:
     total = job.model.hidden_sizes[-1] * ACTIVATION_LIMIT * INT16_LIMIT
     logit = (total >> shift) + (INT32_LIMIT >> (MASTER_FRACTION - formats.LOGIT_FRACTION)) + 2
     yield _Bound("output.forward", logit, INT32_LIMIT, "model.hidden_sizes")
-    product = (_compute_largest_error(job) * INT16_LIMIT >> formats.OUTPUT_PRODUCT_SHIFT) + 1
+    shift = formats.compute_output_product_shift(layout)
+    product = ((_compute_largest_error(job) * INT16_LIMIT >> shift) + 1) * layout.target_count
     yield _Bound("output.backward", apply_dropout(product), _BACKWARD_LIMIT, "model.dropout")
 
 
 def _bound_batch_sums(job: Job, layout: Layout) -> Iterator[_Bound]:
+    max_exponent = formats.compute_max_exponent(job, layout)
+    largest_weight = _get_largest_sample_weight(job) << compute_weight_shift(job)
     largest_terms = {
-        "hidden.gradient": (MANTISSA_LIMIT << formats.MAX_EXPONENT) * ACTIVATION_LIMIT,
+        "hidden.gradient": (MANTISSA_LIMIT << max_exponent) * ACTIVATION_LIMIT,
         "output.gradient": _compute_largest_error(job) * ACTIVATION_LIMIT,
-        "loss": _LARGEST_LOSS * _get_largest_sample_weight(job) // UNIT_SAMPLE_WEIGHT,
+        "loss": _LARGEST_LOSS * largest_weight // UNIT_SAMPLE_WEIGHT * layout.target_count,
     }
     if layout.dense_chunk_count < layout.chunk_count:
-        largest_terms["embedding.gradient"] = MANTISSA_LIMIT << formats.MAX_EXPONENT
+        largest_terms["embedding.gradient"] = MANTISSA_LIMIT << max_exponent
     if layout.level_tensors:
         layer = formats.describe_hidden_layers(job, layout)[0]
-        total = layer.fan_out * INT8_LIMIT * MANTISSA_LIMIT << formats.MAX_EXPONENT
+        total = layer.fan_out * INT8_LIMIT * MANTISSA_LIMIT << max_exponent
         delta = (total >> layer.weight_fraction + DELTA_FRACTION - LEVEL_DELTA_FRACTION) + 1
         largest_terms["levels.gradient"] = delta * formats.MISSING_BASIS
     for name, term in largest_terms.items():

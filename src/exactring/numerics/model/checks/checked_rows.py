@@ -1,8 +1,8 @@
 """The few rows of a slice that another worker recomputes, and the records that carry them.
 
 A record has all inputs of one row, so its checker needs neither the dataset nor the embedding
-tables: int64 digest, int64 position, int32 sample weight, uint8 label, the levels, and the compute
-bytes of each embedding row.
+tables: int64 digest, int64 position, int32 sample weight, the levels, the bytes of the targets, and
+the compute bytes of each embedding row.
 """
 
 import numpy as np
@@ -23,7 +23,7 @@ from exactring.numerics.model.statistics import (
 
 MIN_ROWS_PER_THREAD, MAX_ROWS_PER_THREAD = 2, 4
 _SAMPLES_PER_CHECKED_ROW = 512  # a checked row costs two forward passes
-_DIGEST, _POSITION, _SAMPLE_WEIGHT, _LABEL, _LEVELS = 0, 8, 16, 20, 21  # byte offsets in a record
+_DIGEST, _POSITION, _SAMPLE_WEIGHT, _LEVELS = 0, 8, 16, 20  # byte offsets in a record
 _ROW_STRIDE = 2_654_435_761  # a prime above any row count, so its multiples visit each row once
 
 
@@ -34,7 +34,8 @@ def count_checked_rows(samples_per_thread: int) -> int:
 
 
 def count_record_bytes(layout: Layout, numeric_column_count: int) -> int:
-    return _LEVELS + numeric_column_count + int(layout.embedding_widths.sum())
+    embedding_byte_count = int(layout.embedding_widths.sum())
+    return _LEVELS + numeric_column_count + layout.target_byte_count + embedding_byte_count
 
 
 @helper_kernel
@@ -75,7 +76,7 @@ def _choose_rows(
         types.int64[:, ::1],
         describe_input(types.int8, 2),
         describe_input(types.int32, 2),
-        describe_input(types.uint8, 1),
+        describe_input(types.uint8, 2),
         describe_input(types.int32, 1),
         types.uint8[::1],
         *[types.int64[::1]] * 2,
@@ -100,16 +101,17 @@ def select_rows(
     A thread with fewer rows has all of them in the result. key selects among the others.
     """
     rows, level_count = _choose_rows(key, thread_count, rows_per_thread, traces), levels.shape[1]
-    record_bytes = _LEVELS + level_count + table_widths.sum()
+    record_bytes = _LEVELS + level_count + labels.shape[1] + table_widths.sum()
     records = np.empty(len(rows) * record_bytes, np.uint8)
     for index, row in enumerate(rows):
         address = get_address(records, index * record_bytes)
         copy_bytes(address + _DIGEST, get_address(traces, (row, TRACE_DIGEST)), 8)
         copy_bytes(address + _POSITION, get_address(positions, row), 8)
         copy_bytes(address + _SAMPLE_WEIGHT, get_address(sample_weights, row), 4)
-        copy_bytes(address + _LABEL, get_address(labels, row), 1)
         copy_bytes(address + _LEVELS, get_address(levels, (row, 0)), level_count)
         address += _LEVELS + level_count
+        copy_bytes(address, get_address(labels, (row, 0)), labels.shape[1])
+        address += labels.shape[1]
         for table, width in enumerate(table_widths):
             offset = table_offsets[table] + categories[row, table] * width
             copy_bytes(address, get_address(storage, offset), width)
@@ -122,7 +124,7 @@ def select_rows(
         describe_input(types.uint8, 2),
         *[types.int64[::1]] * 2,
         types.int8[:, ::1],
-        types.uint8[::1],
+        types.uint8[:, ::1],
         types.int32[::1],
         types.uint8[::1],
         *[types.int64[::1]] * 2,
@@ -146,9 +148,10 @@ def unpack_records(
         copy_bytes(get_address(digests, row), address + _DIGEST, 8)
         copy_bytes(get_address(positions, row), address + _POSITION, 8)
         copy_bytes(get_address(sample_weights, row), address + _SAMPLE_WEIGHT, 4)
-        copy_bytes(get_address(labels, row), address + _LABEL, 1)
         copy_bytes(get_address(levels, (row, 0)), address + _LEVELS, level_count)
         address += _LEVELS + level_count
+        copy_bytes(get_address(labels, (row, 0)), address, labels.shape[1])
+        address += labels.shape[1]
         for table, width in enumerate(table_widths):
             copy_bytes(get_address(storage, table_offsets[table] + row * width), address, width)
             address += width

@@ -15,7 +15,6 @@ from exactring.kernels.random import draw_bits, mix_bits
 from exactring.kernels.signatures import (
     Bytes3D,
     Int8s3D,
-    Int32s1D,
     Int32s2D,
     Int64s1D,
     Int64s2D,
@@ -25,18 +24,18 @@ from exactring.kernels.signatures import (
 )
 from exactring.numerics.model.checks.block_checksums import sum_layer_inputs, sum_row, sum_totals
 from exactring.numerics.model.column_dropout import fill_dropped_columns
-from exactring.numerics.model.formats import OUTPUT_PRODUCT_SHIFT, UNIT_DROPOUT_SCALE
+from exactring.numerics.model.formats import UNIT_DROPOUT_SCALE
 from exactring.numerics.model.gradients.deltas import (
     Deltas,
     Rounding,
     multiply_deltas,
-    propagate_errors,
     round_deltas,
 )
 from exactring.numerics.model.gradients.embedding_gradients import EmbeddingDeltas, record_keys
 from exactring.numerics.model.gradients.weight_gradients import PackedOperands, pack_operands
 from exactring.numerics.model.level_tables import add_level_deltas
 from exactring.numerics.model.network import NETWORK_TYPE, Network, get_input_width
+from exactring.numerics.model.output_layer import propagate_errors
 from exactring.numerics.model.statistics import (
     BALANCE_INDEX,
     DENSE_TOTAL_INDEX,
@@ -63,7 +62,7 @@ class Workspace(NamedTuple):
 
 class Block(NamedTuple):
     positions: Int64s1D  # of each row in the step's batch
-    errors: Int32s1D
+    errors: Int32s2D
     traces: Int64s2D
     first_row: Integer  # in Workspace.activations
     first_sample: Integer  # its first row in EmbeddingDeltas
@@ -95,8 +94,8 @@ def _round_lower_deltas(
     """Turn the totals of layer_index into the deltas of its inputs."""
     row_count = len(block.positions)
     if layer_index == len(network.layers):
-        product_fraction = ERROR_FRACTION + network.output_fraction - OUTPUT_PRODUCT_SHIFT
-        width, extra_fraction = len(network.output_weights), product_fraction - DELTA_FRACTION
+        product_fraction = ERROR_FRACTION + network.output_fraction - network.output_product_shift
+        width, extra_fraction = network.output_width, product_fraction - DELTA_FRACTION
         is_residual = False
     else:
         layer = network.layers[layer_index]
@@ -119,9 +118,13 @@ def _round_lower_deltas(
         key,
         block.positions,
         first_unit,
+        network.max_exponent,
     )
     upper, column_sums = _select_deltas(workspace, layer_index, row_count), totals[-1]
-    overflow_count, total_sum = round_deltas(totals, upper, gates, rounding, deltas, column_sums)
+    first_sum = network.layers[layer_index - 1].first_unit
+    bias_sums = workspace.vector_sums[first_sum : first_sum + (width if layer_index else 0)]
+    outputs = deltas, column_sums, bias_sums
+    overflow_count, total_sum = round_deltas(totals, upper, gates, rounding, *outputs)
     statistics = workspace.statistics
     statistics[FIRST_OVERFLOW_INDEX + LAYER_STRIDE * (layer_index - 1)] += overflow_count
     statistics[BALANCE_INDEX] -= total_sum
@@ -132,7 +135,6 @@ def _round_lower_deltas(
             block.traces[row, TRACE_DIGEST] += delta_sum
     else:
         statistics[BALANCE_INDEX] += 2 * deltas.mantissa_sums.sum() + deltas.exponents.sum()
-        bias_sums = workspace.vector_sums[network.layers[layer_index - 1].first_unit :]
         for unit in range(width):
             bias_sums[unit] += column_sums[unit]
 
@@ -194,8 +196,11 @@ def _record_used_factors(
     for row, position in enumerate(block.positions):
         input_sum = sum_layer_inputs(inputs, row, width, layer_index)
         balance += input_sum
-        delta_sum = np.int64(block.errors[row])
-        if layer_index < len(network.layers):
+        delta_sum = np.int64(0)
+        if layer_index == len(network.layers):
+            for target_index in range(network.target_count):
+                delta_sum += block.errors[row, target_index]
+        else:
             mantissa_sum = sum_row(deltas.mantissas, row, network.layers[layer_index].fan_out)
             # With these weights, a flip in either of the two sums leaves an odd multiple.
             balance += 3 * mantissa_sum - deltas.mantissa_sums[row] + deltas.exponents[row]
@@ -242,10 +247,9 @@ def run_backward_block(
         deltas = _select_deltas(workspace, index, row_count)
         inputs = workspace.activations[index, block.first_row :]
         if index == len(network.layers):
-            weights = network.output_weights
-            sums = workspace.vector_sums[-len(weights) - 1 :]
+            sums = workspace.vector_sums[-len(network.output_weights) - network.target_count :]
             statistics[BALANCE_INDEX] += propagate_errors(
-                block.errors, inputs, weights, sums, totals
+                network, block.errors, inputs, sums, totals
             )
             deltas.exponents[:] = 0  # errors have no exponent,
             deltas.mantissa_sums[:] = 0  # and output weights no offset

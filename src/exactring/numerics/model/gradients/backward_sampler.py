@@ -18,7 +18,7 @@ from exactring.kernels.jit import compile_kernel, helper_kernel
 from exactring.kernels.parallel import divide_up, parallel_kernel
 from exactring.kernels.random import Stream, derive_signed_key
 from exactring.kernels.signatures import (
-    Bytes1D,
+    Bytes2D,
     Bytes3D,
     Bytes4D,
     Int8s2D,
@@ -39,14 +39,14 @@ from exactring.numerics.model.forward import (
     check_batch_shapes,
     run_forward_units,
 )
-from exactring.numerics.model.gradients.deltas import compute_errors
-from exactring.numerics.model.gradients.keep_probability import compute_threshold, sample_error
+from exactring.numerics.model.gradients.keep_probability import sample_errors
 from exactring.numerics.model.network import (
     NETWORK_TYPE,
     Network,
     find_block_starts,
     get_input_width,
 )
+from exactring.numerics.model.output_layer import compute_errors, view_target_bytes
 from exactring.numerics.model.statistics import (
     BACKWARD_COUNT_INDEX,
     BACKWARD_DIGEST_INDEX,
@@ -65,20 +65,19 @@ class KeptRows(NamedTuple):
     """All that the backward pass needs of each kept sample, in no particular order."""
 
     positions: Int64s1D
-    errors: Int32s1D  # divided by the keep probability
+    errors: Int32s2D  # divided by the keep probability
     traces: Int64s2D
     levels: Int8s2D
     categories: Int32s2D
-    labels: Bytes1D  # these two only for recomputation
+    labels: Bytes2D  # these two only for recomputation
     sample_weights: Int32s1D
     activations: Bytes3D  # [layer, row, column]: the layer's input; the last row stays zero
 
 
 class _ForwardRun(NamedTuple):
-    first_position: Integer
+    positions: Int64s1D
     dropout_key: Integer  # the step's keys, as signed numbers
     sampling_key: Integer
-    threshold: Integer
     block_starts: Int64s1D  # and the last stop
     counters: Int64s1D
     activations: Bytes4D  # these two have an entry for each thread
@@ -92,7 +91,6 @@ class BackwardSampler:
 
     def __init__(self, job: Job, layout: Layout, network: Network, pool: ThreadPool) -> None:
         self._seed, self._network, self._pool = job.seed, network, pool
-        self._threshold = compute_threshold(job)
         self._activations = np.empty((0, 0, 0, 0), np.uint8)
         statistics_shape = pool.thread_count, get_statistic_count(layout)
         self._statistics = np.zeros(statistics_shape, np.int64)
@@ -117,10 +115,10 @@ class BackwardSampler:
             self._rows.activations[:, :count] = rows.activations[:, :count]
 
     def run_forward(
-        self, step: int, positions: range, batch: Batch, wait_for_units: WaitForUnits
+        self, step: int, positions: Int64Array, batch: Batch, wait_for_units: WaitForUnits
     ) -> None:
         """Run batch forward, and append its kept rows. There must be room for all its rows."""
-        network = self._network
+        network, batch = self._network, view_target_bytes(batch)
         check_batch_shapes(network, batch, len(positions))
         assert self.row_count + len(positions) <= len(self._rows.positions)
         block_starts = find_block_starts(network, len(positions), self._pool.thread_count)
@@ -128,14 +126,13 @@ class BackwardSampler:
         self._reserve_activations(thread_count, int(np.diff(block_starts).max()))
         dropout_key = derive_signed_key(self._seed, Stream.DROPOUT, step)
         early = self._early_blocks.run_arrived_units(
-            wait_for_units, dropout_key, positions.start, block_starts, batch
+            wait_for_units, dropout_key, positions, block_starts, batch
         )
         self._statistics[0] += early.statistics.sum(axis=0)
         run = _ForwardRun(
-            first_position=positions.start,
+            positions=positions,
             dropout_key=dropout_key,
             sampling_key=derive_signed_key(self._seed, Stream.BACKWARD_SAMPLING, step),
-            threshold=self._threshold,
             block_starts=block_starts,
             counters=np.array([0, 0, self.row_count], np.int64),
             activations=self._activations[:thread_count],
@@ -168,11 +165,11 @@ class BackwardSampler:
             allocate_arrays(
                 [
                     ((capacity,), np.int64),
-                    ((capacity,), np.int32),
+                    ((capacity, network.target_count), np.int32),
                     ((capacity, TRACE_COLUMN_COUNT), np.int64),
                     ((capacity, network.numeric_column_count), np.int8),
                     ((capacity, len(network.table_widths)), np.int32),
-                    ((capacity,), np.uint8),
+                    ((capacity, network.target_byte_count), np.uint8),
                     ((capacity,), np.int32),
                     ((len(network.layers) + 1, capacity + 1, network.row_stride), np.uint8),
                 ]
@@ -200,13 +197,13 @@ def _copy_activations(
 
 
 @helper_kernel
-def _sum_discarded_rows(network: Network, activations: Bytes, errors: Int32Array) -> int:
+def _sum_discarded_rows(network: Network, activations: Bytes, is_kept: Bytes) -> int:
     """Return the sum of the activations of the rows that do not run backward."""
     total = 0
     for layer_index in range(len(activations)):
         width, inputs = get_input_width(network, layer_index), activations[layer_index]
-        for row in range(len(errors)):
-            if errors[row] == 0:
+        for row in range(len(is_kept)):
+            if not is_kept[row]:
                 total += sum_layer_inputs(inputs, row, width, layer_index)
     return total
 
@@ -222,16 +219,17 @@ def _run_thread(
 ) -> None:
     levels, categories, labels, sample_weights = batch
     statistics, max_row_count = run.statistics[thread_index], run.activations.shape[2]
-    logits, errors = np.empty(max_row_count, np.int32), np.empty(max_row_count, np.int32)
-    kept_rows = np.empty(len(errors), np.int64)
+    logits = np.empty(max_row_count * network.target_count, np.int32)
+    errors = np.empty((max_row_count, network.target_count), np.int32)
+    kept_rows, is_kept = np.empty(len(errors), np.int64), np.empty(len(errors), np.uint8)
     traces = np.empty((len(errors), TRACE_COLUMN_COUNT), np.int64)
     while True:
         block_index = fetch_and_add(run.counters, _NEXT_BLOCK, 1)
         if block_index >= len(run.block_starts) - 1:
             return
         start, stop = run.block_starts[block_index], run.block_starts[block_index + 1]
-        position, block_logits = run.first_position + start, logits[: stop - start]
-        positions = np.arange(position, position + stop - start)
+        positions = run.positions[start:stop]
+        block_logits = logits[: len(positions) * network.target_count]
         inputs = levels[start:stop], categories[start:stop], np.uint64(run.dropout_key), positions
         activations, first_unit = run.activations[thread_index], 0
         if block_index < len(run.early_activations):
@@ -243,19 +241,22 @@ def _run_thread(
             fetch_and_add(run.counters, _FAILURE_COUNT, 1)
             return
         targets = labels[start:], sample_weights[start:]
-        compute_errors(block_logits, *targets, errors, traces, statistics)
+        compute_errors(network, block_logits, *targets, errors, traces, statistics)
         count, key = 0, np.uint64(run.sampling_key)
         for row in range(stop - start):
-            errors[row] = sample_error(int(errors[row]), run.threshold, key, position + row)
+            is_kept[row] = sample_errors(errors, row, network.thresholds, key, positions[row])
             kept_rows[count] = row
-            count += errors[row] != 0
+            count += is_kept[row] != 0
         first_target = fetch_and_add(run.counters, _KEPT_COUNT, count)
         for index in range(count):
             target, row = first_target + index, kept_rows[index]
-            kept.positions[target], kept.errors[target] = position + row, errors[row]
+            kept.positions[target] = positions[row]
+            for column in range(errors.shape[1]):
+                kept.errors[target, column] = errors[row, column]
             kept.traces[target, TRACE_DIGEST] = traces[row, TRACE_DIGEST]
             kept.traces[target, TRACE_FORWARD_THREAD] = thread_index
-            kept.labels[target] = labels[start + row]
+            for column in range(labels.shape[1]):
+                kept.labels[target, column] = labels[start + row, column]
             kept.sample_weights[target] = sample_weights[start + row]
             source = get_address(levels, (start + row, 0))
             copy_bytes(get_address(kept.levels, (target, 0)), source, levels.shape[1])
@@ -266,7 +267,7 @@ def _run_thread(
             kept.positions[rows], kept.errors[rows], kept.levels[rows], kept.categories[rows]
         )
         _copy_activations(network, activations, kept_rows[:count], kept.activations, first_target)
-        discarded_sum = _sum_discarded_rows(network, activations, errors[: stop - start])
+        discarded_sum = _sum_discarded_rows(network, activations, is_kept[: stop - start])
         statistics[BALANCE_INDEX] -= discarded_sum
 
 
@@ -277,7 +278,7 @@ def _run_thread(
         *map(describe_tuple, (_ForwardRun, KeptRows)),
         describe_input(types.int8, 2),
         describe_input(types.int32, 2),
-        describe_input(types.uint8, 1),
+        describe_input(types.uint8, 2),
         describe_input(types.int32, 1),
     )
 )

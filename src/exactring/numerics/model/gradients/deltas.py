@@ -1,4 +1,4 @@
-"""The loss, and the deltas of one layer for a block of rows.
+"""The deltas of one layer for a block of rows.
 
 A sample's deltas in one layer are int8 mantissas with one shared exponent. Every backward product
 is then a single 8-bit GEMM, whatever the size of the sample's error.
@@ -7,10 +7,8 @@ is then a single 8-bit GEMM, whatever the size of the sample's error.
 from typing import NamedTuple
 
 import numpy as np
-from numpy.typing import NDArray
 
 from exactring.job.arrays import Bytes, Int8Array, Int32Array, Int64Array
-from exactring.job.layout import ERROR_FRACTION
 from exactring.kernels.gemm import PANEL_WIDTH, UNSIGNED_OFFSET
 from exactring.kernels.ir.lanes import LANE_COUNT
 from exactring.kernels.ir.memory import fetch_and_add, get_address, prefetch
@@ -35,22 +33,16 @@ from exactring.numerics.model.checks.block_checksums import predict_product_sum
 from exactring.numerics.model.formats import (
     ACTIVATION_LIMIT,
     DROPOUT_FRACTION,
-    LOGIT_LIMIT,
     MANTISSA_LIMIT,
-    MAX_EXPONENT,
-    OUTPUT_PRODUCT_SHIFT,
-    SAMPLE_WEIGHT_FRACTION,
     UNIT_DROPOUT_SCALE,
 )
 from exactring.numerics.model.forward import draw_unit_words
-from exactring.numerics.model.loss import SIGMOID_TABLE, SOFTPLUS_TABLE
 from exactring.numerics.model.network import Layer, Network, choose_task_width
 from exactring.numerics.model.statistics import (
     BALANCE_INDEX,
-    CLIPPED_LOGITS_INDEX,
-    LOSS_INDEX,
-    TRACE_DIGEST,
 )
+
+_MAX_NARROW_EXPONENT = 15  # the deltas of a block of up to 512 rows add up within int32
 
 
 class Deltas(NamedTuple):
@@ -59,62 +51,6 @@ class Deltas(NamedTuple):
     mantissas: Int8Array
     exponents: Int32Array
     mantissa_sums: Int32Array  # cancels the offset of the unsigned weights
-
-
-@inline_kernel
-def _apply_sample_weight(value: int, sample_weight: int) -> int:
-    return (value * sample_weight + (1 << SAMPLE_WEIGHT_FRACTION - 1)) >> SAMPLE_WEIGHT_FRACTION
-
-
-@helper_kernel
-def compute_errors(
-    logits: Int32Array,
-    labels: Bytes,
-    sample_weights: Int32Array,
-    errors: Int32Array,
-    traces: Int64Array,
-    statistics: Int64Array,
-) -> None:
-    """Write the weighted error of each logit, and start the digest of its trace with its loss.
-
-    Add the losses and the count of clipped logits to statistics.
-    """
-    loss_sum = clipped_count = 0
-    for row in range(len(logits)):
-        logit = min(max(logits[row], -LOGIT_LIMIT), LOGIT_LIMIT)
-        clipped_count += logit != logits[row]
-        loss = SOFTPLUS_TABLE[LOGIT_LIMIT + (-logit if labels[row] else logit)]
-        traces[row, TRACE_DIGEST] = loss = _apply_sample_weight(loss, sample_weights[row])
-        loss_sum += loss
-        error = SIGMOID_TABLE[LOGIT_LIMIT + logit] - (1 << ERROR_FRACTION if labels[row] else 0)
-        errors[row] = _apply_sample_weight(error, sample_weights[row])
-    statistics[LOSS_INDEX] += loss_sum
-    statistics[CLIPPED_LOGITS_INDEX] += clipped_count
-
-
-@helper_kernel
-def propagate_errors(
-    errors: Int32Array,
-    inputs: Bytes,
-    weights: NDArray[np.int16],
-    gradient_sums: Int64Array,
-    totals: Int32Array,
-) -> int:
-    """Run the output layer backward into totals, and return their sum.
-
-    Adds to gradient_sums: the sums of the padded weights, and then that of the bias.
-    """
-    sums = broadcast_lanes(0)
-    for row in range(len(errors)):
-        error = errors[row]
-        gradient_sums[len(weights)] += error
-        for column in range(len(weights)):
-            gradient_sums[column] += np.int32(error) * np.int32(inputs[row, column])
-        for column in range(0, len(weights), LANE_COUNT):
-            products = scale_lanes(load_lanes(weights, column), error, OUTPUT_PRODUCT_SHIFT)
-            store_lanes(totals, (row, column), products)
-            sums += products
-    return int(sum_lanes(sums))
 
 
 @inline_kernel
@@ -187,6 +123,7 @@ class Rounding(NamedTuple):
     key: np.uint64
     positions: Int64Array  # of each row in the step's batch
     first_unit: int
+    max_exponent: int
 
 
 @helper_kernel
@@ -197,14 +134,16 @@ def round_deltas(
     rounding: Rounding,
     deltas: Deltas,
     column_sums: Int32Array,
+    wide_sums: Int64Array,
 ) -> tuple[int, int]:
     """Gate totals by activations and round them to deltas.
 
     Return the count of overflowed rows, and the sum of the totals as they were read.
 
-    A single row of activations gates every row. column_sums receives the sums of the deltas.
+    A single row of activations gates every row. column_sums receives the sums of the deltas,
+    except that those too large for it are added to wide_sums, unless that is empty.
     """
-    width, extra_fraction, is_residual, dropout_scale, key, positions, first_unit = rounding
+    width, extra_fraction, is_residual, dropout_scale, key, positions, first_unit, _ = rounding
     upper_mantissas, upper_exponents, upper_mantissa_sums = upper
     mantissas, exponents, mantissa_sums = deltas
     overflow_count, total_sums = 0, broadcast_lanes(0)
@@ -232,7 +171,7 @@ def round_deltas(
         while peak > MANTISSA_LIMIT << shift:
             shift += 1
         exponent = shift - unit_shift
-        if exponent > MAX_EXPONENT:  # the step is void; zeros keep the remaining sums in bounds
+        if exponent > rounding.max_exponent:  # the step is void; zeros keep the sums in bounds
             overflow_count += 1
             totals[row] = 0
             exponent = 0
@@ -247,6 +186,11 @@ def round_deltas(
             store_lanes(mantissas, (row, column), values)
             store_lanes(column_sums, column, load_lanes(column_sums, column) + (values << exponent))
             sums += values
+        if exponent > _MAX_NARROW_EXPONENT and len(wide_sums):
+            for column in range(width):
+                delta = np.int64(mantissas[row, column]) << exponent
+                column_sums[column] -= delta
+                wide_sums[column] += delta
         exponents[row] = exponent
         mantissa_sums[row] = sum_lanes(sums)
     return overflow_count, sum_lanes(total_sums)

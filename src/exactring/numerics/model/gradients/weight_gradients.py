@@ -238,16 +238,18 @@ def describe_chunks(layout: Layout, network: Network, operands: PackedOperands) 
     chunks = np.zeros((layout.dense_chunk_count, _CHUNK_FIELD_COUNT), np.int64)
     panel_stride = operands.deltas.strides[0]
     output_start, value_start = len(operands.deltas) * PANEL_WIDTH, 0
-    level_start = output_start + len(network.output_weights) + 1
+    level_start = output_start + len(network.output_weights) + network.target_count
     for index, chunk in enumerate(layout.chunks[: len(chunks)]):
         tensor = layout.tensors[chunk.tensor_index]
         layer_index, is_bias = tensor.layer_index, tensor.kind == "bias"
         shape, deltas, inputs = (chunk.row_count, chunk.column_count), 0, 0
-        if tensor in layout.level_tensors:  # their sums follow the output bias, in chunk order
+        if tensor.kind not in ("weight", "bias"):  # the sums follow the output bias, in chunk order
             first_sum, shape = level_start, (1, chunk.row_count * chunk.column_count)
             level_start += shape[1]
         elif layer_index == len(network.layers):
             first_sum = output_start + is_bias * len(network.output_weights) + chunk.column_start
+            first_sum += chunk.row_start * tensor.column_count
+            shape = 1, chunk.row_count * chunk.column_count
         elif is_bias:
             first_sum = network.layers[layer_index]["first_unit"] + chunk.column_start
         else:
@@ -271,7 +273,7 @@ def compute_gradients(gradients: GradientInputs, chunk_index: int, sums: Int64Ar
     if add and get_address(sums, 0) != get_address(earlier_sums, value_start):
         source = get_address(earlier_sums, value_start)
         copy_bytes(get_address(sums, 0), source, value_count * sums.itemsize)
-    if deltas == 0:  # a bias, the output layer or a level table
+    if deltas == 0:  # not a hidden matrix
         for column in range(column_count):
             sums[column] = (sums[column] if add else 0) + vector_sums[first_sum + column]
         return
