@@ -41,6 +41,7 @@ from exactring.object_store import (
 from exactring.storage.blob_store import open_run_blobs
 from exactring.storage.directories.run_directory import read_event_log
 from exactring.transport.endpoint import Endpoint
+from tests.support.audit.signatures import create_key_pair
 from tests.support.commands import (
     list_events,
     run_command,
@@ -183,10 +184,10 @@ def test_every_command_works_on_objects_under_throttling(server, directory, tmp_
     local_status = run_json_command("train", local_job, "--run-dir", tmp_path / "local")
     assert status["chain_hash"] == local_status["chain_hash"]
 
-    run_command("export", tmp_path / "run", "--output", bundle)
-    assert "not an empty directory" in (
-        run_command("export", tmp_path / "run", "--output", bundle, exit_code=2).stderr
-    )
+    arguments = "export", tmp_path / "run", "--output", bundle
+    assert run_json_command(*arguments) == run_json_command(*arguments)
+    signed_arguments = *arguments, "--signing-key", create_key_pair(tmp_path, "release")[0]
+    assert "not an empty directory" in run_command(*signed_arguments, exit_code=2).stderr
     run_command("verify", bundle)
     assert run_json_command("status", bundle)["chain_hash"] == status["chain_hash"]
     replay = run_json_command("replay", bundle, "--run-dir", tmp_path / "replay", "--workers", 2)

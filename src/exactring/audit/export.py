@@ -3,6 +3,7 @@
 import importlib.metadata
 import platform
 import shutil
+from contextlib import suppress
 from pathlib import Path
 
 import msgspec
@@ -14,7 +15,7 @@ from exactring.cluster.run_reader import RunReader, open_run
 from exactring.datasets.bundle_files import CHECKSUMS_NAME, SIGNATURE_SUFFIX, SIGNER_NAME
 from exactring.datasets.regular_files import open_regular_file
 from exactring.datasets.stored_lineage import LINEAGE_NAME
-from exactring.errors import IncompleteCopyError, InputError
+from exactring.errors import IncompleteCopyError, InputError, MismatchError
 from exactring.job.hashes import hash_job
 from exactring.job.layout import Layout
 from exactring.job.spec import hash_json
@@ -29,9 +30,10 @@ from exactring.saved_state.bundle import (
     BundleSummary,
 )
 from exactring.saved_state.checksums import write_checksums
-from exactring.saved_state.outputs import write_bundle_directory
+from exactring.saved_state.outputs import find_written_bundle, write_bundle_directory
 from exactring.saved_state.signatures import (
     SigningKey,
+    compute_signer,
     encode_public_key,
     load_signing_key,
     sign_file,
@@ -63,9 +65,24 @@ def export_bundle(
     step: Step = None,
 ) -> Verification:
     """Write the bundle of step, by default the saved one. It is verified before it is named."""
-    signing_key, source = load_signing_key(signing_key_path), open_saved_run(run, credentials, step)
+    signing_key = load_signing_key(signing_key_path)
+    return export_signed_bundle(run, output_directory, credentials, signing_key, step)
+
+
+def export_signed_bundle(
+    run: str | Path,
+    output_directory: Path,
+    credentials: Path | None,
+    signing_key: SigningKey | None,
+    step: Step = None,
+) -> Verification:
+    source = open_saved_run(run, credentials, step)
     if isinstance(source, BundleSource) and source.step != source.bundle.summary.step:
         raise InputError(f"--step {step}: a bundle is copied whole; export that step from the run")
+    if isinstance(source, ClusterSource) and (
+        earlier := _find_equal_bundle(source, output_directory, signing_key)
+    ):
+        return _report_export(source, *earlier)
     problems: list[str] = []
     with write_bundle_directory(output_directory) as directory:
         if isinstance(source, BundleSource):
@@ -78,15 +95,44 @@ def export_bundle(
             problems = _write_bundle(source, open_run(run, credentials), directory)
         _seal_bundle(directory, signing_key)
         verification = check_bundle(bundle := Bundle(directory))
-        lineage_hash = bundle.checksums.get(LINEAGE_NAME, EMPTY_HASH)
     if problems:
         raise IncompleteCopyError(
             f"{output_directory} is a valid bundle, but lacks {len(problems)} archives: "
             f"{problems[0]}"
         )
     if isinstance(source, ClusterSource):
-        run_id, job_hash = bundle.summary.run_id, bundle.summary.job_hash
-        source.report_export(run_id, job_hash, lineage_hash, verification.checkpoint_steps)
+        _report_export(source, bundle, verification)
+    return verification
+
+
+def _find_equal_bundle(
+    source: ClusterSource, directory: Path, signing_key: SigningKey | None
+) -> tuple[Bundle, Verification] | None:
+    """Return the bundle in directory if it is intact, and has all that this export would write."""
+    with suppress(MismatchError):  # a damaged one is refused like any other content
+        if (bundle := find_written_bundle(directory)) is None:
+            return None
+        history, summary = source.read_newest(lambda history: history), bundle.summary
+        record, hashes = (
+            history.record,
+            (summary.job_hash, summary.chain_hash, summary.package_hash),
+        )
+        if (
+            hashes == (hash_job(history.job), history.entries[-1].chain_hash, record.package_hash)
+            and set(summary.checkpoints).issuperset(record.archives)
+            and bundle.read_lineage() == source.read_lineage(history.job)
+            and (verification := check_bundle(bundle)).signer == compute_signer(signing_key)
+        ):
+            return bundle, verification
+    return None
+
+
+def _report_export(
+    source: ClusterSource, bundle: Bundle, verification: Verification
+) -> Verification:
+    run_id, job_hash = bundle.summary.run_id, bundle.summary.job_hash
+    lineage_hash = bundle.checksums.get(LINEAGE_NAME, EMPTY_HASH)
+    source.report_export(run_id, job_hash, lineage_hash, verification.checkpoint_steps)
     return verification
 
 

@@ -2,6 +2,7 @@
 
 import socket
 from contextlib import ExitStack
+from dataclasses import replace
 from pathlib import Path
 from typing import Annotated
 
@@ -19,11 +20,12 @@ from exactring.cluster.network.addresses import (
 from exactring.cluster.settings import (
     DEFAULT_BACKUP_INTERVAL_S,
     DEFAULT_RECOMPUTE_FRACTION,
+    BundleOutput,
     CoordinatorSettings,
     RunOptions,
     WorkerSettings,
 )
-from exactring.errors import InputError
+from exactring.errors import ExactringError, InputError
 from exactring.system.resources import choose_worker_threads
 
 JobOrBundleArgument = Annotated[
@@ -132,6 +134,14 @@ def run_coordinator(
             "--resume", help="Continue from a backup, or from a bundle instead of replaying it."
         ),
     ] = False,
+    output_directory: Annotated[
+        Path | None,
+        Option(
+            "--output",
+            metavar="BUNDLE",
+            help="Export the finished job before any worker exits. If BUNDLE has it, only exit.",
+        ),
+    ] = None,
     signing_key_path: options.SigningKeyOption = None,
     dataset: options.DatasetOption = None,
     credentials: options.CredentialsOption = None,
@@ -139,15 +149,18 @@ def run_coordinator(
     as_json: options.JsonOption = False,
 ) -> None:
     """Run one coordinator of a real cluster. Given a bundle, it replays it."""
+    from exactring.audit.final_export import find_exported_status
     from exactring.audit.run_settings import load_run_settings
     from exactring.cluster.coordinator import server
+    from exactring.cluster.coordinator.finished_server import announce_finished_job
     from exactring.cluster.logs import configure_logging
     from exactring.object_store.transient_errors import reclassify_disk_faults
     from exactring.replay.intervals.server import run_interval_coordinator
     from exactring.replay.parallel_intervals import plan_cluster_intervals
     from exactring.replay.result import conclude_replay
     from exactring.saved_state.bundle import is_bundle
-    from exactring.saved_state.signatures import load_signing_key
+    from exactring.saved_state.outputs import find_written_bundle
+    from exactring.saved_state.signatures import encode_signing_key, load_signing_key
     from exactring.storage.backups.shards import is_backup
 
     configure_logging("coordinator")
@@ -157,13 +170,15 @@ def run_coordinator(
     is_replay = not resumes_bundle and is_bundle(job)
     for name, value in (
         ("--from-step", from_step),
-        ("--signing-key", signing_key_path),
         ("--parallel-intervals", parallel_interval_count),
     ):
         if value is not None and not is_replay:
             raise InputError(f"{name} applies only to the replay of a bundle")
-    if is_replay and backup_path is not None:
-        raise InputError("--backup does not apply to a replay; pass --resume to train")
+    for name, path in ("--backup", backup_path), ("--output", output_directory):
+        if is_replay and path is not None:
+            raise InputError(f"{name} does not apply to a replay; pass --resume to train")
+    if signing_key_path is not None and not (is_replay or output_directory):
+        raise InputError("--signing-key applies only to --output, or to the replay of a bundle")
     signing_key = load_signing_key(signing_key_path)
     execution = RunOptions(
         min_workers=min_workers,
@@ -194,6 +209,13 @@ def run_coordinator(
         # Without a shared store there is no standby, and every start is meant to resume.
         started_at_unix_s=STARTED_AT_UNIX_S if store_url else IMPORTED_AT_UNIX_S,
     )
+    if output_directory is not None:
+        if exported := find_exported_status(settings, output_directory, signing_key):
+            announce_finished_job(settings, exported, advertise)
+            print_final_status(exported, as_json)
+            return
+        output = BundleOutput(output_directory.resolve(), encode_signing_key(signing_key))
+        settings = replace(settings, output=output)
     if is_replay:
         settings = plan_cluster_intervals(settings, parallel_interval_count)
     serve = run_interval_coordinator if settings.run.intervals else server.run_coordinator
@@ -203,6 +225,8 @@ def run_coordinator(
         print_replay_result(result, as_json)
     else:
         print_final_status(status, as_json)
+    if output_directory is not None and not find_written_bundle(output_directory):
+        raise ExactringError(f"the coordinator stopped before it wrote --output {output_directory}")
 
 
 def run_worker(

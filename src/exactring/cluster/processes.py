@@ -147,7 +147,7 @@ def start_module(
     environment: Mapping[str, str] | None = None,
     *,
     stdin: IO[bytes] | int = subprocess.DEVNULL,
-    stdout: IO[bytes] | None = None,
+    stdout: IO[bytes] | int | None = None,
     stderr: IO[bytes] | None = None,
 ) -> subprocess.Popen[bytes]:
     """Run a module in a new interpreter with this one's sys.path. sys.argv[1] is this pid."""

@@ -143,6 +143,14 @@ def build_archive_schedule(run: RunSettings, archives_origin: bool = True) -> Ar
     )
 
 
+@dataclass(frozen=True)
+class BundleOutput:
+    """Where a coordinator exports the finished job, before it lets the workers exit."""
+
+    directory: Path
+    signing_key: bytes = field(repr=False)  # empty for an unsigned bundle
+
+
 @dataclass(frozen=True, kw_only=True)
 class CoordinatorSettings:
     run: RunSettings
@@ -152,6 +160,7 @@ class CoordinatorSettings:
     store_url: str | None = None  # None: SQLite in run_directory
     credentials: Path | None = None
     exit_when_done: bool = False
+    output: BundleOutput | None = None
     started_at_unix_s: float | None = None  # of the process, before it loaded the job
 
     @cached_property

@@ -20,7 +20,7 @@ from exactring.datasets.output_directories import (
 from exactring.errors import InputError
 from exactring.object_store import S3Path
 from exactring.object_store.exclusive_upload import DirectoryUpload, upload_output_file
-from exactring.saved_state.bundle import SUMMARY_NAME
+from exactring.saved_state.bundle import SUMMARY_NAME, Bundle
 from exactring.system.files import (
     create_directory,
     replace_durably,
@@ -76,6 +76,22 @@ def spool_output_file(path: Path) -> Iterator[BinaryIO]:
                 shutil.copyfileobj(spool, file)
 
 
+def find_written_bundle(directory: Path) -> Bundle | None:
+    """Return the bundle in directory, unverified, if its last file has been written."""
+    with _report_write_errors(directory):
+        is_written = all((directory / name).is_file() for name in (CHECKSUMS_NAME, SUMMARY_NAME))
+    return Bundle(directory) if is_written else None
+
+
+def check_bundle_directory(directory: Path) -> None:
+    with _report_write_errors(directory):
+        target = directory.resolve()
+        if _has_other_content(target):
+            raise InputError(f"--output {directory} exists and is not an empty directory")
+        for parent in target.parents[:1]:
+            check_outside_bundles(parent, f"--output {target}")
+
+
 @contextmanager
 def write_bundle_directory(directory: Path) -> Iterator[Path]:
     """Yield a temporary directory that becomes directory, which must be absent or empty.
@@ -83,12 +99,9 @@ def write_bundle_directory(directory: Path) -> Iterator[Path]:
     An object store has no rename. There SUMMARY_NAME appears first, and CHECKSUMS_NAME, which
     readers need, last. So an interrupted upload can be told from other content, and is replaced.
     """
+    check_bundle_directory(directory)
     with _report_write_errors(directory):
         target = directory.resolve()
-        if _has_other_content(target):
-            raise InputError(f"--output {directory} exists and is not an empty directory")
-        for parent in target.parents[:1]:
-            check_outside_bundles(parent, f"--output {target}")
         if isinstance(target, S3Path):
             with tempfile.TemporaryDirectory(prefix="exactring-") as name:
                 yield Path(name)

@@ -79,6 +79,19 @@ def encode_public_key(key: SigningKey) -> bytes:
     return key.public_key().public_bytes(serialization.Encoding.PEM, _KEY_FORMAT)
 
 
+def encode_signing_key(key: SigningKey | None) -> bytes:
+    return key.private_bytes_raw() if key else b""
+
+
+def decode_signing_key(content: bytes) -> SigningKey | None:
+    return Ed25519PrivateKey.from_private_bytes(content) if content else None
+
+
+def compute_signer(key: SigningKey | None) -> str | None:
+    """Return Verification.signer of a bundle that key has signed."""
+    return _compute_fingerprint(key.public_key()) if key else None
+
+
 def sign_file(path: Path, key: SigningKey) -> None:
     write_durably(get_signature_path(path), key.sign(path.read_bytes()))
 

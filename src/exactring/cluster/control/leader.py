@@ -222,8 +222,9 @@ class Leader:
             # A client repeats its request while it waits, which must not add records to wait for.
             case events.StopRequested(at_unix_s) if state.stopped_at_unix_s is None or self.is_done:
                 state.stopped_at_unix_s = at_unix_s
-            case events.ExportReported() if state.publisher and self.is_done:
-                _record_export(state.publisher, event)
+            case events.ExportReported() if state.publisher:
+                if self.is_done or self._logged_state[0] == "finished":
+                    _record_export(state.publisher, event)
             case events.RetireRequested(machine_names, accepts_unknown_saves):
                 self._discovery.accepts_unknown_saves |= accepts_unknown_saves
                 self._retire_machines(machine_names, accepts_unknown_saves)

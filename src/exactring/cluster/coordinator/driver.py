@@ -76,8 +76,9 @@ class LeaderDriver:
         self._ids = itertools.count(1)
         self._connections: dict[int, WorkerConnection] = {}
         self._reads: dict[int, Callable[[bool | None], None]] = {}
-        # By connection id. Workers may exit on Done, so a shared store gets the outcome first.
-        self._deferred_done: dict[int, Done] | None = None if settings.store_url is None else {}
+        # By connection id. Workers may exit on Done, so the export and a shared store come first.
+        defers_done = settings.store_url is not None or settings.output is not None
+        self._deferred_done: dict[int, Done] | None = {} if defers_done else None
         self._watchdog = PublicationWatchdog(self._failure_timeout_s)
         self._ticker = asyncio.create_task(self._send_ticks())
         self._disk_tasks: set[asyncio.Task[None]] = set()

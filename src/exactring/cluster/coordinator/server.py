@@ -13,6 +13,7 @@ from aiohttp import web
 from exactring.cluster.control.commit.revisions import cache_exclusion_hashes
 from exactring.cluster.control.events import TICK_INTERVAL_S, StopRequested
 from exactring.cluster.coordinator.backups import check_backup_path
+from exactring.cluster.coordinator.bundle_export import BundleExporter
 from exactring.cluster.coordinator.candidate import Candidate
 from exactring.cluster.coordinator.driver import LeaderDriver, TermEndedError
 from exactring.cluster.coordinator.forwarding import Forwarder
@@ -115,6 +116,15 @@ def _open_backend(settings: CoordinatorSettings) -> Backend:
     )
 
 
+def collect_stop_signals() -> list[int]:
+    """Return a list to which the running loop appends each SIGTERM and SIGINT."""
+    stop_signals: list[int] = []
+    for number in (signal.SIGTERM, signal.SIGINT):
+        if signal.getsignal(number) != signal.SIG_IGN:
+            asyncio.get_running_loop().add_signal_handler(number, stop_signals.append, number)
+    return stop_signals
+
+
 async def _serve_requests(
     settings: CoordinatorSettings,
     listener: socket.socket,
@@ -122,10 +132,7 @@ async def _serve_requests(
     event_log: EventLog,
 ) -> Status:
     tls = load_http_server_context(settings.credentials) if settings.credentials else None
-    stop_signals: list[int] = []
-    for number in (signal.SIGTERM, signal.SIGINT):
-        if signal.getsignal(number) != signal.SIG_IGN:
-            asyncio.get_running_loop().add_signal_handler(number, stop_signals.append, number)
+    stop_signals = collect_stop_signals()
     forwarder = Forwarder(settings)
     guard = JobGuard(settings, storage, forwarder)
     candidate = Candidate(settings, storage, event_log, guard)
@@ -145,7 +152,9 @@ async def _serve_requests(
         listener.listen(LISTEN_BACKLOG)
         stack.enter_context(monitor_liveness(settings, listener))
         tasks = [election, asyncio.create_task(_wait_for_stop(candidate, stop_signals))]
-        tasks.append(asyncio.create_task(_wait_for_end(settings, candidate, storage, stop_signals)))
+        exporter = BundleExporter(settings, storage.store.url, event_log)
+        job_end = _wait_for_end(settings, candidate, storage, exporter, stop_signals)
+        tasks.append(asyncio.create_task(job_end))
         if settings.store_url is not None:
             tasks.append(asyncio.create_task(guard.wait_for_refusal()))
         if settings.exit_when_done and settings.store_url is not None:
@@ -185,6 +194,7 @@ async def _wait_for_end(
     settings: CoordinatorSettings,
     candidate: Candidate,
     storage: CoordinatorStorage,
+    exporter: BundleExporter,
     stop_signals: list[int],
 ) -> Status:
     """Return the final status if the end of the job is also the end of this process."""
@@ -193,7 +203,12 @@ async def _wait_for_end(
         await asyncio.sleep(TICK_INTERVAL_S)
         driver = candidate.driver
         # After SIGTERM the leader is done too, but the job goes on under another coordinator.
-        if driver is None or stop_signals or not driver.is_done:
+        if driver is None or stop_signals:
+            continue
+        if exporter.is_pending and _has_finished(driver):  # beside the last copies and backup
+            await exporter.attempt_export()
+            continue
+        if not driver.is_done:
             continue
         status = driver.get_status(True)
         if status.exit_code == InputError.exit_code:  # this process's own job file or data
@@ -215,6 +230,12 @@ async def _wait_for_end(
             driver.release_done()
         if settings.exit_when_done:
             return status
+
+
+def _has_finished(driver: LeaderDriver) -> bool:
+    published = driver.leader.published
+    is_last_step = published is not None and published.record.step == published.job.steps
+    return is_last_step and driver.leader.get_status(False).state == "finished"
 
 
 def _is_stop_unpublished(run: RunSettings, driver: LeaderDriver, status: Status) -> bool:

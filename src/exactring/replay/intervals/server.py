@@ -22,7 +22,11 @@ from exactring.cluster.coordinator.http_api import (
     parse_step,
 )
 from exactring.cluster.coordinator.liveness import monitor_liveness
-from exactring.cluster.coordinator.server import SHUTDOWN_TIMEOUT_S, open_coordinator
+from exactring.cluster.coordinator.server import (
+    SHUTDOWN_TIMEOUT_S,
+    collect_stop_signals,
+    open_coordinator,
+)
 from exactring.cluster.coordinator.storage import EventLog
 from exactring.cluster.network.credentials import load_http_server_context
 from exactring.cluster.protocol import MAX_MESSAGE_BYTES, PROTOCOL_VERSION, WORKER_PATH
@@ -83,10 +87,7 @@ class _Server:
         self._is_interrupted = False  # by a signal, after which the machines wait for a successor
 
     async def serve_requests(self, listener: socket.socket) -> Status:
-        stop_signals: list[int] = []
-        for number in (signal.SIGTERM, signal.SIGINT):
-            if signal.getsignal(number) != signal.SIG_IGN:
-                asyncio.get_running_loop().add_signal_handler(number, stop_signals.append, number)
+        stop_signals = collect_stop_signals()
         credentials = self._settings.credentials
         tls = load_http_server_context(credentials) if credentials else None
         runner = web.AppRunner(

@@ -1,0 +1,89 @@
+"""The bundle of `coordinator --output`: its check before training, and the exporting process."""
+
+import logging
+import sys
+import tempfile
+from pathlib import Path
+
+from exactring.audit.export import export_signed_bundle
+from exactring.audit.verify import check_bundle
+from exactring.cluster.logs import configure_logging
+from exactring.cluster.processes import exit_with_parent
+from exactring.cluster.settings import CoordinatorSettings
+from exactring.cluster.status import Status
+from exactring.datasets.lineage_revisions import find_removed_column
+from exactring.errors import ExactringError, InputError
+from exactring.job.hashes import hash_job
+from exactring.object_store import RequestRefusedError, S3Path, StoreUnavailableError, parse_path
+from exactring.saved_state.outputs import check_bundle_directory, find_written_bundle
+from exactring.saved_state.signatures import SigningKey, compute_signer, decode_signing_key
+from exactring.system.files import create_directory
+
+_logger = logging.getLogger(__name__)
+
+
+def find_exported_status(
+    settings: CoordinatorSettings, output_directory: Path, signing_key: SigningKey | None
+) -> Status | None:
+    """Return the status of the job's complete bundle; None if output_directory can take it."""
+    run = settings.run
+    for name, path in ("--run-dir", settings.run_directory), ("--backup", run.options.backup_path):
+        if path and parse_path(path).resolve().is_relative_to(output_directory.resolve()):
+            raise InputError(f"{name} {path} is, or is inside, --output {output_directory}")
+    try:
+        if (bundle := find_written_bundle(output_directory)) is None:
+            check_bundle_directory(output_directory)
+            _check_writable(output_directory)
+            return None
+    except RequestRefusedError:
+        raise
+    except StoreUnavailableError as error:
+        _logger.warning("--output %s is checked only at the end: %s", output_directory, error)
+        return None
+    status, values = bundle.status, run.excluded_values
+    if status.job_hash != hash_job(run.job):
+        problem = f"of another job, {status.job_hash}"
+    elif status.state != "finished":
+        problem = f"of step {status.saved_step}, before the job's last step {run.job.steps}"
+    elif run.package and bundle.read_package() != run.package:
+        problem = f"with another package hash, {status.package_hash}"
+    elif values and (column := find_removed_column(values, bundle.read_lineage())):
+        problem = f"without some of the excluded values of {column}"
+    elif (signer := check_bundle(bundle).signer) != compute_signer(signing_key):
+        problem = f"whose signer is {signer or 'nobody'}, unlike --signing-key"
+    else:
+        return status
+    raise InputError(f"--output {output_directory} already has a bundle {problem}")
+
+
+def _check_writable(output_directory: Path) -> None:
+    if not isinstance(output_directory, S3Path):
+        directory = output_directory if output_directory.exists() else output_directory.parent
+        try:
+            create_directory(directory)
+            tempfile.TemporaryFile(dir=directory).close()
+        except OSError as error:
+            raise InputError(f"cannot write --output {output_directory}: {error}") from error
+
+
+def run_export(parent_pid: str, url: str, output_directory: str, credentials: str) -> int:
+    """Read the signing key, if any, from standard input. Print the bundle hash or the error."""
+    exit_with_parent(int(parent_pid))
+    configure_logging("export")
+    signing_key = decode_signing_key(sys.stdin.buffer.read())
+    try:
+        verification = export_signed_bundle(
+            url,
+            parse_path(output_directory),
+            Path(credentials) if credentials else None,
+            signing_key,
+        )
+    except (ExactringError, OSError) as error:
+        sys.stdout.write(str(error))
+        return error.exit_code if isinstance(error, ExactringError) else ExactringError.exit_code
+    sys.stdout.write(verification.bundle_hash)
+    return 0
+
+
+if __name__ == "__main__":
+    sys.exit(run_export(*sys.argv[1:]))

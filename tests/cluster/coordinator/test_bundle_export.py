@@ -1,0 +1,103 @@
+"""`coordinator --output` exports before any worker exits, and can be repeated."""
+
+import json
+from contextlib import ExitStack
+
+import pytest
+
+from exactring.storage.directories.history import HistoryStore
+from tests.support.audit.signatures import create_key_pair
+from tests.support.commands import (
+    COMMAND_TIMEOUT_S,
+    ENDLESS_STEP_COUNT,
+    list_events,
+    run_command,
+    run_json_command,
+    start_coordinator,
+    start_machine,
+    wait_for_progress,
+    write_job_file,
+)
+
+
+def start_machines(stack, url, directory):
+    return [start_machine(stack, url, directory / name, "--exit-when-done") for name in "ab"]
+
+
+def wait_for_exits(*processes):
+    return [process.wait(COMMAND_TIMEOUT_S) for process in processes]
+
+
+def read_refusal(job, directory, *options):
+    arguments = "coordinator", job, "--run-dir", directory / "unused", "--listen", "127.0.0.1:0"
+    return run_command(*arguments, *options, exit_code=2).stderr
+
+
+def test_one_command_trains_exports_and_signs_and_can_be_repeated(tmp_path):
+    job, bundle = write_job_file(tmp_path / "job.toml"), tmp_path / "bundle"
+    private_key, public_key = create_key_pair(tmp_path, "release")
+    options = "--output", bundle, "--exit-when-done", "--archive-interval", 5
+    signed_options = *options, "--signing-key", private_key
+    with ExitStack() as stack:
+        coordinator, url = start_coordinator(stack, job, tmp_path / "first", *signed_options)
+        assert wait_for_exits(coordinator, *start_machines(stack, url, tmp_path)) == [0, 0, 0]
+        verification = run_json_command("verify", bundle, "--public-key", public_key)
+        assert verification["checkpoint_steps"] == [5, 10, 12]
+        [event] = list_events(tmp_path / "first", "export_completed")
+        assert event["bundle_hash"] == verification["bundle_hash"]
+        assert HistoryStore(tmp_path / "a").read_stored_record().exported_step == 12
+
+        coordinator, _ = start_coordinator(stack, job, tmp_path / "second", *signed_options)
+        status = json.loads(coordinator.communicate(timeout=COMMAND_TIMEOUT_S)[0])
+    assert (coordinator.returncode, status["state"]) == (0, "finished")
+    assert status["chain_hash"] == verification["chain_hash"]
+    assert "whose signer is" in read_refusal(job, tmp_path, *options)
+    other_job = write_job_file(tmp_path / "other.toml", seed=8)
+    assert "of another job" in read_refusal(other_job, tmp_path, *signed_options)
+    assert run_json_command("verify", bundle)["bundle_hash"] == verification["bundle_hash"]
+
+
+@pytest.mark.parametrize(
+    ("name", "message"),
+    [
+        ("job.toml", "not an empty directory"),
+        ("job.toml/bundle", "cannot write"),
+        ("unused", "is, or is inside, --output"),
+    ],
+)
+def test_an_unusable_output_is_refused_before_training(tmp_path, name, message):
+    job = write_job_file(tmp_path / "job.toml")
+    assert message in read_refusal(job, tmp_path, "--output", tmp_path / name)
+
+
+def test_workers_outlast_a_failed_export_and_exit_once_the_bundle_is_complete(tmp_path):
+    job, bundle, run = write_job_file(tmp_path / "job.toml"), tmp_path / "bundle", tmp_path / "run"
+    options = "--output", bundle, "--exit-when-done"
+    with ExitStack() as stack:
+        coordinator, url = start_coordinator(stack, job, run, *options, "--failure-timeout", 2)
+        bundle.write_text("")
+        machines = start_machines(stack, url, tmp_path)
+        assert wait_for_exits(coordinator) == [5]
+        assert len(list_events(run, "export_failed")) == 3
+        assert [machine.poll() for machine in machines] == [None, None]
+
+        bundle.unlink()
+        run_command("train", job, "--run-dir", tmp_path / "local", "--threads", 1)
+        first, second = (
+            run_json_command("export", tmp_path / "local", "--output", bundle) for _ in range(2)
+        )
+        assert first == second
+        listen_options = "--listen", url.removeprefix("http://")
+        coordinator, _ = start_coordinator(stack, job, run, *options, *listen_options)
+        assert wait_for_exits(coordinator, *machines) == [0, 0, 0]
+
+
+def test_a_stop_before_the_last_step_is_no_success(tmp_path):
+    job, bundle = write_job_file(tmp_path / "job.toml", ENDLESS_STEP_COUNT), tmp_path / "bundle"
+    with ExitStack() as stack:
+        coordinator, url = start_coordinator(stack, job, tmp_path / "run", "--output", bundle)
+        start_machines(stack, url, tmp_path)
+        wait_for_progress(url)
+        coordinator.terminate()
+        assert wait_for_exits(coordinator) == [1]
+    assert not bundle.exists()
