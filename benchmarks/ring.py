@@ -74,6 +74,7 @@ def run_worker(rank, job_path, members, options, credentials, ports, barrier, re
     worker.join(plan)
     worker.ring.synchronize_weights(0)
     first_start_s = time.perf_counter() - start_s
+    worker.fetch_rows(1)
     for step in range(1, options.warmup_steps + 1):
         worker.run_step(step)
 
@@ -81,6 +82,9 @@ def run_worker(rank, job_path, members, options, credentials, ports, barrier, re
     worker.join(plan._replace(generation=2))
     worker.ring.synchronize_weights(options.warmup_steps)
     restart_s = time.perf_counter() - start_s
+    worker.fetch_rows(options.warmup_steps + 1)
+    dataflow = worker.ring.context.dataflow
+    collective_count, task_count = dataflow.collective, dataflow.finished_task_count
     times_s, before = [time.perf_counter()], resource.getrusage(resource.RUSAGE_SELF)
     for step in range(options.warmup_steps + 1, options.warmup_steps + options.steps + 1):
         outcome = worker.run_step(step)
@@ -89,6 +93,8 @@ def run_worker(rank, job_path, members, options, credentials, ports, barrier, re
     results.put(
         {
             "step_s": np.median(np.diff(times_s)),
+            "collectives": dataflow.collective - collective_count,
+            "tasks": dataflow.finished_task_count - task_count,
             "first_start_s": first_start_s,
             "restart_s": restart_s,
             "user_s": after.ru_utime - before.ru_utime,
@@ -99,6 +105,7 @@ def run_worker(rank, job_path, members, options, credentials, ports, barrier, re
             "hash": outcome.digest.weights_hash,
         }
     )
+    worker.ring.wait_for_peers(step)
     worker.close()
 
 
@@ -112,6 +119,8 @@ def print_results(reports, machine_count, step_count):
         f"user {per_step('user_s') * 1e3:.0f} ms, system {per_step('system_s') * 1e3:.0f} ms, "
         f"{per_step('page_faults'):.0f} faults; {machine_bytes / 1e6:.3f} MB a machine "
         f"({machine_bytes / first['dense_count']:.3f} B a dense parameter); "
+        f"{first['collectives'] / step_count:.0f} collectives, "
+        f"{per_step('tasks') / len(reports):.0f} tasks a worker; "
         f"start {max(r['first_start_s'] for r in reports):.2f} s, "
         f"restart {max(r['restart_s'] for r in reports):.2f} s; hash {first['hash'][:8]}"
     )
