@@ -65,6 +65,7 @@ def run_worker(rank, job_path, members, options, credentials, ports, barrier, re
         options.collective,
         120.0,
         factor_group_size=options.factor_group_size,
+        recompute_fraction=options.recompute_fraction,
     )
     worker.initialize_state(plan)
     if rank == 0 and options.link_mbit:
@@ -136,6 +137,7 @@ def parse_options():
     parser.add_argument("--warmup-steps", type=int, default=10)
     parser.add_argument("--replicas", default="3", help='a count, or "all"')
     parser.add_argument("--collective", choices=get_args(Collective), default="ring")
+    parser.add_argument("--recompute-fraction", type=float, default=1.0)
     parser.add_argument("--stripes", type=int, default=offset_trees.MIN_STRIPE_COUNT)
     parser.add_argument("--factor-group-size", type=int, help="machines; 0 sends only sums")
     parser.add_argument("--waves", type=int, default=waves.BACKWARD_WAVE_COUNT)

@@ -232,8 +232,8 @@ def miscompute_digest_once():
 
     real_take, call_counts = RingContext.take_digests, count_across_restarts()
 
-    def take_digests(self):
-        indices, digests = real_take(self)
+    def take_digests(self, is_confirming):
+        indices, digests = real_take(self, is_confirming)
         is_step = len(self.held_state._find_pending_dense_chunks()) > 0
         if is_step and next(call_counts) == FAULTY_STEP:
             digests[:, 0] ^= 1

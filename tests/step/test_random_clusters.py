@@ -27,7 +27,8 @@ def draw_job(generator):
 @pytest.mark.parametrize(
     "seed", [*range(3), *(pytest.param(seed, marks=pytest.mark.slow) for seed in range(3, 30))]
 )
-def test_a_random_cluster_equals_one_process(monkeypatch, seed):
+@pytest.mark.parametrize("fraction", [0, 1])
+def test_a_random_cluster_equals_one_process(monkeypatch, seed, fraction):
     monkeypatch.setattr(sparse_routes, "MAX_COPIED_VALUE_COUNT", seed % 2 << 24)
     generator = random.Random(seed)
     job = draw_job(generator)
@@ -35,7 +36,7 @@ def test_a_random_cluster_equals_one_process(monkeypatch, seed):
         LocalTrainer(job, open_source(job, None), ThreadPool(1)),
         job.global_batch_size,
     )
-    with contextlib.closing(draw_cluster(generator, job)) as cluster:
+    with contextlib.closing(draw_cluster(generator, job, recompute_fraction=fraction)) as cluster:
         cluster.run_all(lambda worker: worker.initialize_state(cluster.plan))
         ranks = [rank for rank, member in enumerate(cluster.plan.members) if member.computes]
         for step in range(1, 5):

@@ -49,7 +49,8 @@ def add_delays(monkeypatch, owner, name, generator):
 @pytest.mark.parametrize(
     "seed", [*range(2), *(pytest.param(seed, marks=pytest.mark.slow) for seed in range(2, 12))]
 )
-def test_a_cluster_with_random_delays_equals_one_process(monkeypatch, seed):
+@pytest.mark.parametrize("fraction", [0, 0.6, 1])
+def test_a_cluster_with_random_delays_equals_one_process(monkeypatch, seed, fraction):
     monkeypatch.setattr(waves, "MIN_FORWARD_WAVE_PRODUCT_COUNT", 1)
     monkeypatch.setattr(sparse_routes, "MAX_COPIED_VALUE_COUNT", seed % 2 << 24)
     add_delays(monkeypatch, Dataflow, "_run_task", random.Random(seed))
@@ -61,7 +62,7 @@ def test_a_cluster_with_random_delays_equals_one_process(monkeypatch, seed):
         reference.run_step()
         expected.append(reference.compute_weights_digest())
     middle = generator.randrange(1, STEP_COUNT)
-    with contextlib.closing(draw_cluster(generator, job)) as cluster:
+    with contextlib.closing(draw_cluster(generator, job, recompute_fraction=fraction)) as cluster:
 
         def run_steps(steps):
             """The workers do not wait for each other between the steps."""

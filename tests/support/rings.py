@@ -1,6 +1,7 @@
 """Ring workers without a coordinator, over real loopback sockets."""
 
 import contextlib
+import itertools
 import sys
 from concurrent.futures import ThreadPoolExecutor
 
@@ -13,6 +14,7 @@ from exactring.numerics.held_state import HeldState
 from exactring.numerics.model.compute_weights import ComputeWeights
 from exactring.numerics.sampling.schedule import Schedule
 from exactring.numerics.slice_trainer import SliceTrainer
+from exactring.step.assignments import SliceAssigner, decode_assignment
 from exactring.step.collective.plan import RingMember, RingPlan
 from exactring.step.executor import StepExecutor
 from exactring.step.pipeline import StepPipeline
@@ -77,8 +79,10 @@ class RingWorker:
         self.plan, self.ring = plan, self.build_ring(plan, self.rank)
         self.computing_ranks = [rank for rank, member in enumerate(plan.members) if member.computes]
         slice_sizes = [0] * len(plan.members)
-        self.pipeline = StepPipeline(self.ring, self, sys.maxsize, slice_sizes, lambda _: False)
-        self.pipeline.get_positions = self.get_positions
+        self.pipeline = StepPipeline(self.ring, self, sys.maxsize, slice_sizes)
+        groups, sample_count = self.ring.context.check_groups, self.layout.global_batch_size
+        self.assigner = SliceAssigner(plan.members, groups, sample_count, slice_sizes)
+        self.pipeline.get_assignment = self.get_assignment
         self.ring.connect()
 
     def leave(self):
@@ -86,12 +90,11 @@ class RingWorker:
             self.ring.close()
             self.pipeline.close()
 
-    def get_positions(self, step):
-        if self.rank not in self.computing_ranks:
-            return range(0)
-        index, count = self.computing_ranks.index(self.rank), len(self.computing_ranks)
+    def get_assignment(self, step):
+        count, slices = len(self.computing_ranks), np.zeros((len(self.plan.members), 2), np.int64)
         even_edges = [self.layout.global_batch_size * i // count for i in range(count + 1)]
-        return range(*self.slice_edges.get(step, even_edges)[index : index + 2])
+        slices[self.computing_ranks] = [*itertools.pairwise(self.slice_edges.get(step, even_edges))]
+        return decode_assignment(self.assigner.add_checks(slices)[self.rank])
 
     def open_slice(self, step, cursor, positions, is_own):
         return lambda indices: self.source.read_batch(indices, self.pool.get_thread_state_address())

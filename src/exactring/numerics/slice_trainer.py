@@ -1,5 +1,6 @@
 """One worker's slice of a step: forward, backward, and gradient sums on demand."""
 
+import functools
 import threading
 from collections.abc import Callable
 
@@ -99,6 +100,11 @@ class SliceTrainer:
         self._embedding_lock = threading.Lock()
         self._step = 0
         self._reset(sample_count=0)
+
+    @functools.cached_property
+    def check_trainer(self) -> "SliceTrainer":
+        """A second workspace on the same weights, for the slice that this worker recomputes."""
+        return SliceTrainer(self.job, self._layout, self._weights, self._pool, is_layered=False)
 
     @property
     def lowest_finished_layer(self) -> int:

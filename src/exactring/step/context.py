@@ -17,6 +17,7 @@ from exactring.step.collective.dataflow import Dataflow
 from exactring.step.collective.links import Links
 from exactring.step.collective.plan import RingPlan
 from exactring.step.collective.routes import Routes
+from exactring.step.recomputation import CheckGroups
 from exactring.step.rows.routes import RowDelivery, choose_row_delivery
 from exactring.transport.frames import FrameKey, Header
 from exactring.transport.link_io import URGENT
@@ -61,6 +62,7 @@ class RingContext:
     rank: int
     layout: Layout
     routes: Routes
+    check_groups: CheckGroups
     weights: ComputeWeights
     trainer: SliceTrainer
     held_state: HeldState
@@ -81,25 +83,25 @@ class RingContext:
         self.copied_chunk_count = (
             layout.dense_chunk_count if self.fetches_rows else layout.chunk_count
         )
-        self._digests: list[tuple[Int64Array, Bytes]] = []
+        self._digests: dict[bool, list[tuple[Int64Array, Bytes]]] = {False: [], True: []}
 
     def send(self, key: FrameKey, payload: Bytes, priority: int = URGENT) -> None:
         header = Header(self.dataflow.step, self.dataflow.collective, key, len(payload))
         self.links.send(header, payload, priority)
 
-    def hash_chunks(self, chunk_indices: Int64Array) -> None:
+    def hash_chunks(self, chunk_indices: Int64Array, is_confirming: bool = False) -> None:
         digests = self.held_state.hash_chunks(chunk_indices, self.pool.get_thread_state_address())
-        self.record_digests(chunk_indices, digests)
+        self.record_digests(chunk_indices, digests, is_confirming)
 
-    def record_digests(self, chunk_indices: Int64Array, digests: Bytes) -> None:
+    def record_digests(self, chunks: Int64Array, digests: Bytes, is_confirming: bool) -> None:
         # Assigning into an array would release the GIL, and waiting for it costs more.
-        self._digests.append((chunk_indices, digests))
+        self._digests[is_confirming].append((chunks, digests))
 
-    def take_digests(self) -> tuple[Int64Array, Bytes]:
-        """Return the chunks hashed since the last call, in any order, and their digests."""
+    def take_digests(self, is_confirming: bool) -> tuple[Int64Array, Bytes]:
+        """Return the chunks hashed for a summary tree since the last call, and their digests."""
         nothing = np.empty(0, np.int64), np.empty((0, DIGEST_BYTES), np.uint8)
-        indices, digests = zip(nothing, *self._digests, strict=True)
-        self._digests = []
+        indices, digests = zip(nothing, *self._digests[is_confirming], strict=True)
+        self._digests[is_confirming] = []
         return np.concatenate(indices), np.concatenate(digests)
 
 

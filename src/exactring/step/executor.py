@@ -20,30 +20,38 @@ import numpy as np
 
 from exactring.job.arrays import Int64Array
 from exactring.job.layout import Layout
-from exactring.kernels.random import MASK_64
 from exactring.kernels.threads import ThreadPool
 from exactring.numerics.held_state import HeldState
 from exactring.numerics.model.compute_weights import ComputeWeights
 from exactring.numerics.model.forward import ALL_UNITS
 from exactring.numerics.model.gradients.keep_probability import estimate_backward_share
-from exactring.numerics.model.statistics import DENSE_TOTAL_INDEX, get_statistic_count
+from exactring.numerics.model.statistics import DENSE_TOTAL_INDEX
 from exactring.numerics.slice_trainer import SliceTrainer
 from exactring.numerics.weights_hash import WeightsDigest
 from exactring.step.collective.dataflow import Dataflow, Graph
 from exactring.step.collective.links import Links
 from exactring.step.collective.plan import RingPlan
 from exactring.step.collective.routes import compute_routes, list_all_peers
-from exactring.step.collective.topology import NO_TILE
+from exactring.step.confirmation import Confirmation, SliceMismatchError
 from exactring.step.context import PEERS_READY, RingContext, StepRecords, get_layer_event
 from exactring.step.dense.flow import DenseFlow
 from exactring.step.factors.tiling import choose_plan_tiling, describe_cluster
 from exactring.step.holder_checks import HolderChecks
 from exactring.step.in_flight import InFlightStep
+from exactring.step.recomputation import form_check_groups
 from exactring.step.reports import SliceReport
 from exactring.step.row_checks import RowChecks
 from exactring.step.rows.flow import SparseFlow
 from exactring.step.rows.requests import RowRequest
-from exactring.step.summary import Review, Summary, SummaryTree, share_member_values
+from exactring.step.step_checksums import StepChecksums
+from exactring.step.summary import (
+    Result,
+    Review,
+    Summary,
+    SummaryTree,
+    omit_member_values,
+    share_member_values,
+)
 from exactring.step.synchronization import Synchronizer
 from exactring.transport.endpoint import Endpoint
 from exactring.transport.errors import ChecksumError, RingAborted
@@ -57,7 +65,7 @@ _PHASES: dict[int, int] = {
     Kind.SUMMARY: 5,
     Kind.RESULT: 6,
 }
-_CHECKSUM_COUNT = 10
+_CHECKSUM_COUNT = len(StepChecksums._fields)
 # A step's summary travels beside the frames that deliver the new weights. Their checksums go into
 # the next step's summary: wrong weights can harm only that step, which is then discarded
 # (journal/summary-tree.md).
@@ -94,35 +102,42 @@ class StepExecutor:
         held_state: HeldState,
         pool: ThreadPool,
     ) -> None:
-        """A holder-only worker never changes weights or runs trainer."""
+        """A holder-only worker never changes weights or runs trainer.
+
+        Nothing changes weights, trainer or held_state before synchronize_weights.
+        """
         thread_count = 1 if plan.has_many_links else pool.thread_count
         self._dataflow = dataflow = Dataflow(pool, thread_count, lambda: self._links.interrupt())
         self._links = Links(endpoint, plan, rank, dataflow)
         self.waits = dataflow.waits
         row_count = int(trainer.job.global_batch_size * estimate_backward_share(trainer.job))
         self._tiling = tiling = choose_plan_tiling(plan, layout, row_count)
-        trainer.keeps_factors = bool((tiling.positions != NO_TILE).any())
         routes = compute_routes(plan, rank, tiling, layout.dense_chunk_count)
+        groups, parts = form_check_groups(plan.members), (weights, trainer, held_state, pool)
         self.context = context = RingContext(
-            plan, rank, layout, routes, weights, trainer, held_state, pool, dataflow, self._links
+            plan, rank, layout, routes, groups, *parts, dataflow, self._links
         )
         self._tree = SummaryTree(context)
+        self._confirmation = Confirmation(context, self._tree, self._exchange_summary)
         self._synchronizer = Synchronizer(context, self._tree)
         self._sparse = SparseFlow(context)
         self._row_checks, self._holder_checks = RowChecks(context), HolderChecks(context)
         self._ready_sources, self._ready_targets = _pair_holder_only_workers(plan, rank)
         self.review_reports: Review = share_member_values  # runs on rank 0, on all workers' reports
         self._previous_records = StepRecords()
-        self._step_graph = self._build_step_graph()
+        self._peers: tuple[set[int], set[int]] = set(), set()  # as in list_peers
+        self._step_graphs: dict[bool, Graph] = {}  # by whether the step is recomputed
         dataflow.payload_limits = {
-            **self._step_graph.payload_limits,
             **self._synchronizer.payload_limits,
+            **{(kind, 1): self._tree.payload_limit for kind in (Kind.SUMMARY, Kind.RESULT)},
         }
+        for is_recomputed in {plan.recomputes_any_step, plan.recompute_fraction == 1}:
+            self._step_graphs[is_recomputed] = graph = self._build_step_graph(is_recomputed)
+            dataflow.payload_limits |= graph.payload_limits
         self._call_lock = threading.Lock()
-        self._step: InFlightStep | None = None  # these five are those of exchange_step
+        self._step: InFlightStep | None = None  # these four are those of exchange_step
         self._next_step: InFlightStep | None = None
         self._get_flags: Callable[[], int] = int
-        self._statistics = np.zeros(get_statistic_count(layout), np.int64)
         self._started_at_s = 0.0
         self._updated_step: int | None = None
 
@@ -158,25 +173,15 @@ class StepExecutor:
     def list_peers(self) -> tuple[set[int], set[int]]:
         """Return the ranks that send to this worker, and those to which it sends."""
         repair, chunk_count = self.context.routes.gather, self.context.copied_chunk_count
-        sources = list_all_peers(repair.incoming, chunk_count) | self._dense_sources
-        targets = list_all_peers(repair.outgoing, chunk_count) | self._dense_targets
-        partners = self._tree.peers
+        partners = self._tree.peers | self._confirmation.tree.peers
         return (
-            {
-                *sources,
-                *partners,
-                *self._ready_sources,
-                *self._sparse.sources,
-                *self._row_checks.sources,
-            },
-            {
-                *targets,
-                *partners,
-                *self._ready_targets,
-                *self._sparse.targets,
-                *self._row_checks.targets,
-            },
+            list_all_peers(repair.incoming, chunk_count) | self._peers[0] | partners,
+            list_all_peers(repair.outgoing, chunk_count) | self._peers[1] | partners,
         )
+
+    def list_summed_chunks(self, rank: int) -> Int64Array:
+        """Return the dense chunks whose sums rank computes, unless it computes any from factors."""
+        return _NO_VALUES if self._has_factors else np.arange(self.context.layout.dense_chunk_count)
 
     def connect(self) -> None:
         with self._call_lock:
@@ -197,7 +202,15 @@ class StepExecutor:
         The first call repairs what differs. Later a difference is a ChecksumError.
         """
         with self._call_lock:
+            self.context.trainer.keeps_factors = self._has_factors
             return self._synchronizer.synchronize(step)
+
+    def restore_weights(self, step: int) -> None:
+        """Discard the pending update, also from the compute weights. It is a barrier."""
+        with self._call_lock:
+            self._updated_step = None
+            self.context.held_state.rollback()
+            self._synchronizer.repair(step)
 
     def fetch_rows(self, step: int, request: RowRequest | None) -> None:
         """Fetch rows outside a step's collective. A holder-only worker has no request."""
@@ -219,37 +232,15 @@ class StepExecutor:
             self._step, self._next_step, self._get_flags = step, next_step, get_flags
             context.records, self._started_at_s = step.records, time.monotonic()
             self._sparse.start_collective(next_request)
-            self._dataflow.run(step.number, self._step_graph, backward_pass)
-        self._previous_records = step.records
-        result = self._tree.take_result()
-        statistics_stop = _CHECKSUM_COUNT + get_statistic_count(context.layout)
-        self._verify_checksums(step.number, result.sums[:_CHECKSUM_COUNT].tolist())
-        update_counts = result.sums[statistics_stop:].reshape(-1, 2)
-        statistics = result.sums[_CHECKSUM_COUNT:statistics_stop]
-        return StepOutcome(
-            statistics, update_counts, result.digest, result.member_values, result.own_values
-        )
+            graph = self._step_graphs[context.plan.is_recomputed(step.number)]
+            self._dataflow.run(step.number, graph, backward_pass)
+            self._previous_records = step.records
+            return self._verify_outcome(step.number)
 
-    def confirm_digest(
-        self,
-        step: int,
-        digest: WeightsDigest,
-        terms: Int64Array = _NO_VALUES,
-        expected_sums: Int64Array = _NO_VALUES,
-    ) -> None:
-        """Let each chunk's second holder hash its newest state, and add up all workers' terms.
-
-        Raises ChecksumError unless that gives digest and expected_sums. It is a barrier.
-        """
-        context, graph = self.context, Graph()
-        context.hash_chunks(context.confirmed_chunks)
-        summary = Summary(terms, _NO_VALUES, np.zeros(context.layout.chunk_count, np.int64))
-        self._tree.add_tasks(graph, lambda: summary, shares_chunk_values=False)
+    def confirm_digest(self, step: int, digest: WeightsDigest) -> None:
+        """Raise ChecksumError unless second holders get the digest of synchronize_weights."""
         with self._call_lock:
-            self._dataflow.run(step, graph)
-        result = self._tree.take_result()
-        if result.digest != digest or not np.array_equal(result.sums, expected_sums):
-            raise ChecksumError(f"in step {step}, second workers got another hash or other totals")
+            self._confirmation.verify_digest(step, digest, self._confirmation.compute_digest(step))
 
     def wait_for_peers(self, step: int) -> None:
         """Call it between a last step and close, which drops the frames that are still queued."""
@@ -257,11 +248,8 @@ class StepExecutor:
 
     def gather_values(self, step: int, values: Int64Array) -> Int64Array:
         """Return the values of all workers, one row per rank. It is a barrier."""
-        graph, summary = Graph(), Summary(np.empty(0, np.int64), values, None)
-        self._tree.add_tasks(graph, lambda: summary, shares_chunk_values=False)
         with self._call_lock:
-            self._dataflow.run(step, graph)
-        return self._tree.take_result().member_values
+            return self._gather_values(step, values)
 
     def is_update_complete(self, step: int) -> bool:
         return self._updated_step == step
@@ -277,19 +265,34 @@ class StepExecutor:
         with self._call_lock:
             self._links.close(self._dataflow.finished_collective, wait_s)
 
-    def _build_step_graph(self) -> Graph:
+    def _gather_values(self, step: int, values: Int64Array) -> Int64Array:
+        return self._exchange_summary(Summary(_NO_VALUES, values, None), step).member_values
+
+    def _exchange_summary(self, summary: Summary, step: int | None = None) -> Result:
+        graph = Graph()
+        self._tree.add_tasks(graph, lambda: summary, shares_chunk_values=False)
+        self._dataflow.run(self._dataflow.step if step is None else step, graph)
+        return self._tree.take_result()
+
+    def _build_step_graph(self, is_recomputed: bool) -> Graph:
         context, graph = self.context, Graph(_DELIVERY_KINDS)
         keys = [FrameKey(Kind.READY, 0, peer) for peer in self._ready_sources]
         graph.add_task(self._announce_readiness, keys)
-        dense = DenseFlow(context, self._tiling)
-        self._dense_sources, self._dense_targets = dense.add_tasks(graph)
+        dense = DenseFlow(context, self._tiling, is_recomputed)
+        (sources, targets), self._has_factors = dense.add_tasks(graph), dense.has_factors
+        self._peers[0].update(sources, self._ready_sources, self._sparse.sources)
+        self._peers[1].update(targets, self._ready_targets, self._sparse.targets)
+        self._peers[0].update(self._row_checks.sources)
+        self._peers[1].update(self._row_checks.targets)
         self._row_checks.add_tasks(graph, itertools.chain(*dense.applying_tasks.values()))
         self._hides_collective = bool(dense.stop_units)
-        predecessors = self._sparse.add_tasks(graph, updates=True)
+        predecessors = self._sparse.add_tasks(graph, updates=True, is_recomputed=is_recomputed)
         if context.computes:
             inputs = [get_layer_event(0)]
             predecessors.append(graph.add_task(self._finish_slice, inputs, _FINISH_PRIORITY))
         self._tree.add_summary_barrier(graph, self._summarize_step)
+        if is_recomputed:
+            self._confirmation.tree.add_summary_barrier(graph, self._summarize_check)
         for wave, stop_unit in enumerate(dense.stop_units if context.computes else ()):
             run = functools.partial(self._release_units, stop_unit)
             predecessors += dense.applying_tasks[wave]
@@ -297,6 +300,8 @@ class StepExecutor:
         # The next backward pass overwrites what any of this step's tasks may read.
         graph.add_barrier(functools.partial(self._release_units, ALL_UNITS))
         self._tree.add_round_trip(graph, False, lambda reports: self.review_reports(reports))
+        if is_recomputed:
+            self._confirmation.tree.add_round_trip(graph, False, omit_member_values)
         return graph
 
     def _release_units(self, stop_unit: int, _: list[Any]) -> None:
@@ -305,7 +310,8 @@ class StepExecutor:
 
     def _finish_slice(self, _: list[Any]) -> None:
         """Take what the next forward pass overwrites."""
-        self._statistics = self.context.trainer.get_statistics()
+        assert self._step is not None
+        self._step.statistics = self.context.trainer.get_statistics()
 
     def _announce_readiness(self, _: list[Any]) -> None:
         for peer in self._ready_targets:
@@ -344,54 +350,55 @@ class StepExecutor:
 
     def _summarize_step(self) -> Summary:
         context, records, previous = self.context, self.context.records, self._previous_records
-        self._updated_step, statistics = self._dataflow.step, self._statistics
-        checksums = (
-            records.gradient_checksums,
-            records.reported_total_checksums,
-            records.replica_total_checksums,
-            previous.reported_difference_checksums,
-            previous.applied_difference_checksums,
-            previous.delivered_row_checksums,
-            records.factor_checksums,
-            [*records.dense_totals, -int(statistics[DENSE_TOTAL_INDEX])],
-            [self._row_checks.mismatch_count],
-            [self._holder_checks.compute_checksum()],
+        assert self._step is not None
+        self._updated_step, statistics = self._step.number, self._step.statistics
+        checksums = StepChecksums(
+            sum(records.gradient_checksums),
+            sum(records.reported_total_checksums),
+            sum(records.replica_total_checksums),
+            sum(previous.reported_difference_checksums),
+            sum(previous.applied_difference_checksums),
+            sum(previous.delivered_row_checksums),
+            sum(records.factor_checksums),
+            sum(records.dense_totals) - int(statistics[DENSE_TOTAL_INDEX]),
+            self._row_checks.mismatch_count,
+            self._holder_checks.compute_checksum(),
         )
-        sums = [
-            np.array([sum(values) & MASK_64 for values in checksums], np.uint64).view(np.int64),
-            statistics,
-            context.held_state.get_pending_counts(context.reported_chunks).ravel(),
-        ]
+        terms = self._confirmation.build_terms(statistics, is_confirming=False)
         return Summary(
-            np.concatenate(sums),
+            np.concatenate([checksums.encode(), terms]),
             self._create_report().encode(),
             np.zeros(context.layout.chunk_count, np.int64),
         )
 
-    def _verify_checksums(self, step: int, checksums: list[int]) -> None:
-        gradients, totals, replica_totals, differences, applied, rows, factors, tiles = checksums[
-            :-2
-        ]
-        plan = self.context.plan
-        applier_count = sum(member.computes for member in plan.members)
-        for name, actual, expected in (
-            ("exchanged factors", factors, 0),
-            ("dense gradients against their factors", tiles, 0),
-            ("owners' totals", totals, gradients),
-            ("replicas' totals", replica_totals, gradients * (plan.holders.shape[1] - 1)),
-            ("applied differences", applied, differences * applier_count),
-            ("delivered embedding rows", rows, 0),
-        ):
-            if (actual - expected) & MASK_64:
-                raise ChecksumError(
-                    f"in step {step}, the checksum of the {name} is {actual & MASK_64:#x}, "
-                    f"expected {expected & MASK_64:#x}"
-                )
-        mismatch_count, holder_difference = checksums[-2:]
-        if mismatch_count:
-            raise ChecksumError(f"in step {step}, {mismatch_count} recomputed rows differ")
-        if holder_difference:
-            raise self._holder_checks.find_cause(step, self.gather_values)
+    def _summarize_check(self) -> Summary:
+        assert self._step is not None
+        terms = self._confirmation.build_terms(self._step.checked_statistics, is_confirming=True)
+        return self._confirmation.build_summary(terms)
+
+    def _verify_outcome(self, step: int) -> StepOutcome:
+        result, is_recomputed = self._tree.take_result(), self.context.plan.is_recomputed(step)
+        checksums = StepChecksums._make(result.sums[:_CHECKSUM_COUNT].tolist())
+        totals = confirmed_totals = self._confirmation.split_terms(result.sums[_CHECKSUM_COUNT:])
+        confirmed = self._confirmation.tree.take_result() if is_recomputed else result
+        if is_recomputed:
+            confirmed_totals = self._confirmation.split_terms(confirmed.sums)
+            if checksums.dense_totals or not np.array_equal(totals[0], confirmed_totals[0]):
+                raise SliceMismatchError(f"in step {step}, two computations of a slice differ")
+        self._verify_checksums(step, checksums)
+        self._confirmation.verify_digest(step, result.digest, confirmed.digest)
+        if not np.array_equal(totals[1], confirmed_totals[1]):
+            raise ChecksumError(f"in step {step}, second holders got other counts of their bounds")
+        return StepOutcome(
+            totals[0][0], totals[1], result.digest, result.member_values, result.own_values
+        )
+
+    def _verify_checksums(self, step: int, checksums: StepChecksums) -> None:
+        checksums.verify_transfers(step, self.context.plan)
+        if count := checksums.row_mismatch_count:
+            raise ChecksumError(f"in step {step}, {count} recomputed rows differ")
+        if checksums.holder_difference:
+            raise self._holder_checks.find_cause(step, self._gather_values)
 
 
 def _pair_holder_only_workers(plan: RingPlan, rank: int) -> tuple[list[int], list[int]]:

@@ -8,7 +8,12 @@ import threading
 import time
 from concurrent.futures import Future
 
+import numpy as np
+
+from exactring.job.layout import Layout
 from exactring.numerics.model.forward import ALL_UNITS
+from exactring.numerics.model.statistics import get_statistic_count
+from exactring.step.assignments import Assignment
 from exactring.step.context import StepRecords
 from exactring.step.slice_pass import SlicePass
 from exactring.system import tracing
@@ -16,8 +21,11 @@ from exactring.transport.errors import RingAborted
 
 
 class InFlightStep:
-    def __init__(self, number: int, slice_future: Future[SlicePass]) -> None:
-        self.number, self._slice_future = number, slice_future
+    def __init__(
+        self, number: int, assignment: Assignment, layout: Layout, slice_future: Future[SlicePass]
+    ) -> None:
+        self.number, self.assignment, self._slice_future = number, assignment, slice_future
+        self.statistics = self.checked_statistics = np.zeros(get_statistic_count(layout), np.int64)
         self.records = StepRecords()
         self.forward_pass: Future[None] | None = None  # if it runs beside the step before
         self.forward_time_s = 0.0  # without the waits for weights

@@ -5,19 +5,19 @@ from collections.abc import Callable, Sequence
 from concurrent.futures import Future
 from typing import NamedTuple, Protocol
 
-import numpy as np
-
 from exactring.job.arrays import Int64Array
 from exactring.numerics.model.forward import ALL_UNITS
 from exactring.numerics.sampling.schedule import Schedule
 from exactring.numerics.sampling.step_samples import StepSamples
+from exactring.numerics.slice_trainer import SliceTrainer
 from exactring.numerics.weights_hash import WeightsDigest
+from exactring.step.arbitration import Arbitration
+from exactring.step.assignments import Assignment, SliceAssigner, decode_assignment
+from exactring.step.confirmation import SliceMismatchError
 from exactring.step.executor import StepExecutor
 from exactring.step.in_flight import InFlightStep
-from exactring.step.recomputation import Recomputation, list_check_rounds
-from exactring.step.reports import decode_report, review_reports
+from exactring.step.reports import decode_report
 from exactring.step.slice_pass import ReadRecords, SlicePass
-from exactring.step.work_split import WorkSplit
 from exactring.system.background import ThreadExecutor
 from exactring.transport.errors import ChecksumError
 
@@ -53,21 +53,25 @@ class StepPipeline:
         source: SliceSource,
         last_step: int,
         slice_sizes: Sequence[int],
-        is_recomputed: Callable[[int], bool],
     ) -> None:
         """slice_sizes are as in WorkSplit.restore_shares."""
         self._executor, self._source, self._last_step = executor, source, last_step
-        self._is_recomputed = is_recomputed
         self._context = context = executor.context
-        members = context.plan.members
-        self._check_rounds = list_check_rounds(members)
-        thread_counts = [m.thread_count * (m.computes and not m.checks_only) for m in members]
-        split = WorkSplit(np.array(thread_counts, np.int64), context.layout.global_batch_size)
-        split.restore_shares(np.array(slice_sizes, np.int64))
-        executor.review_reports = functools.partial(review_reports, split)
-        self.positions = range(*split.list_slices()[context.rank])
+        self._is_recomputed = context.plan.is_recomputed
+        assigner = SliceAssigner(
+            context.plan.members,
+            context.check_groups,
+            context.layout.global_batch_size,
+            slice_sizes,
+        )
+        executor.review_reports = assigner.review_reports
+        self._assignment = decode_assignment(assigner.list_assignments()[context.rank])
         self._later_steps: dict[int, InFlightStep] = {}
         self._forward_thread = ThreadExecutor(1, "compute-forward")
+
+    @property
+    def positions(self) -> range:
+        return self._assignment.positions
 
     def prepare_first_step(self, number: int, cursor: int) -> None:
         """With all other workers, get the embedding rows that no earlier step has delivered."""
@@ -81,20 +85,17 @@ class StepPipeline:
         cursor is the data cursor after the step before, which must be committed. get_flags is
         called once, on any thread, when this worker has updated.
         """
-        recomputation = None
-        if self._is_recomputed(number):
-            read_slice = functools.partial(self._read_slice, number, cursor, False)
-            recomputation = Recomputation(self._executor, self._check_rounds, number, read_slice)
-        step = self._finish_forward_pass(number, cursor, recomputation)
+        step = self._finish_forward_pass(number, cursor)
         samples = step.slice_pass.samples
         next_step = self._start_next_step(number + 1, samples.next_cursor)
-        outcome = self._executor.exchange_step(step, next_step, get_flags)
+        try:
+            outcome = self._executor.exchange_step(step, next_step, get_flags)
+        except SliceMismatchError as error:
+            raise ChecksumError(str(error), self._find_suspects(step, cursor)) from None
         report = decode_report(outcome.worker_reports[0])
         if report[:2] != (samples.sample_count, samples.index_digest):
             raise ChecksumError("the processed samples are not the scheduled ones")
-        if recomputation:
-            recomputation.confirm_outcome(outcome)
-        self.positions = range(*outcome.assignment.tolist())
+        self._assignment = decode_assignment(outcome.assignment)
         sums = outcome.statistics, outcome.update_counts
         return StepResult(samples, *sums, outcome.digest, report.flags)
 
@@ -104,27 +105,49 @@ class StepPipeline:
             step.cancel()
         self._forward_thread.shutdown()
 
-    def get_positions(self, number: int) -> range:
+    def get_assignment(self, number: int) -> Assignment:
         """Return this worker's positions in the batch of a step whose reading starts now."""
-        return self.positions
+        return self._assignment
 
-    def _finish_forward_pass(
-        self, number: int, cursor: int, recomputation: Recomputation | None
-    ) -> InFlightStep:
+    def _find_suspects(self, step: InFlightStep, cursor: int) -> list[int]:
+        def restore_weights() -> None:
+            self.close()
+            self._executor.restore_weights(step.number)
+
+        run_slice = functools.partial(self._run_slice, step.number, cursor, self._context.trainer)
+        return Arbitration(self._executor, run_slice).find_suspects(step, restore_weights)
+
+    def _run_slice(
+        self, number: int, cursor: int, trainer: SliceTrainer, positions: range
+    ) -> Int64Array:
+        slice_pass = self._read_slice(number, cursor, False, positions, trainer)
+        if self._context.fetches_rows:
+            self._executor.fetch_rows(number, slice_pass.row_request)
+        return slice_pass.compute_statistics()
+
+    def _finish_forward_pass(self, number: int, cursor: int) -> InFlightStep:
         step = self._later_steps.pop(number, None) or self._read_step(number, cursor)
         if step.forward_pass:
             step.forward_pass.result()
-        elif recomputation:
-            recomputation.run_checked_slice(step.slice_pass)
         else:
+            if self._is_recomputed(number):
+                trainer, positions = self._context.trainer, step.assignment.checked_positions
+                step.checked_statistics = self._run_slice(
+                    number, cursor, trainer.check_trainer, positions
+                )
+                if self._context.fetches_rows:
+                    self._executor.fetch_rows(number, step.slice_pass.row_request)
             step.release_units(ALL_UNITS)
             step.run_forward_pass()
         return step
 
     def _read_step(self, number: int, cursor: int) -> InFlightStep:
         future: Future[SlicePass] = Future()
-        future.set_result(self._read_slice(number, cursor, True, self.get_positions(number)))
-        return InFlightStep(number, future)
+        assignment, context = self.get_assignment(number), self._context
+        future.set_result(
+            self._read_slice(number, cursor, True, assignment.positions, context.trainer)
+        )
+        return InFlightStep(number, assignment, context.layout, future)
 
     def _start_next_step(self, number: int, cursor: int) -> InFlightStep | None:
         if not self._context.computes or number > self._last_step:
@@ -138,15 +161,19 @@ class StepPipeline:
         return step
 
     def _start_reading(self, number: int, cursor: int) -> InFlightStep:
-        read = functools.partial(self._read_slice, number, cursor, True, self.get_positions(number))
-        self._later_steps[number] = InFlightStep(number, self._context.pool.start_task(read))
+        assignment, context = self.get_assignment(number), self._context
+        arguments = number, cursor, True, assignment.positions, context.trainer
+        future = context.pool.start_task(functools.partial(self._read_slice, *arguments))
+        self._later_steps[number] = InFlightStep(number, assignment, context.layout, future)
         return self._later_steps[number]
 
-    def _read_slice(self, number: int, cursor: int, is_own: bool, positions: range) -> SlicePass:
+    def _read_slice(
+        self, number: int, cursor: int, is_own: bool, positions: range, trainer: SliceTrainer
+    ) -> SlicePass:
         context, samples = self._context, self._source.schedule.select_samples(number, cursor)
         read_records = self._source.open_slice(number, cursor, positions, is_own)
         slice_pass = SlicePass(
-            context.trainer, number, samples, positions, read_records, context.dataflow.raise_error
+            trainer, number, samples, positions, read_records, context.dataflow.raise_error
         )
         if context.fetches_rows:
             slice_pass.build_row_request(context.layout)

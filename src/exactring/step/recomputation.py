@@ -1,22 +1,38 @@
-"""Recomputing a whole step on second machines: each slice, and then the step's result.
+"""Which machines recompute which positions of a step (journal/checked-step.md).
 
-It also finds errors that are too rare for row_checks.py, and a third machine decides which of the
-two was wrong. So the steps after any failed check are recomputed (journal/integrity-checks.md).
+The computing machines form *check groups*, and each group recomputes the positions of the group
+before it. Statistics add over samples, so the two groups may cut those positions differently: a
+slow worker gets a small slice and a small check.
 """
 
-import hashlib
-from collections import Counter
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
+from typing import NamedTuple
 
 import numpy as np
 
 from exactring.job.arrays import Int64Array
-from exactring.numerics.model.statistics import get_statistic_count
 from exactring.step.collective.plan import RingMember
-from exactring.step.executor import StepExecutor, StepOutcome
-from exactring.step.row_checks import assign_checkers
-from exactring.step.slice_pass import SlicePass
-from exactring.transport.errors import ChecksumError
+from exactring.step.collective.topology import Topology
+
+NO_GROUP = -1
+_MIN_LOAD_GAIN = 1.03  # for which the workers are cut into more groups
+
+
+class CheckGroups(NamedTuple):
+    indices: Int64Array  # by rank, ascending; NO_GROUP for a worker that does not compute
+    group_count: int
+
+    def list_ranks(self, group: int) -> Int64Array:
+        return np.flatnonzero(self.indices == group % self.group_count)
+
+    def get_coefficients(self, rank: int) -> tuple[Int64Array, Int64Array]:
+        """Return the factors of rank's own statistics, and those of its recomputed statistics.
+
+        The first factor gives the step's totals. The second identifies the group whose positions
+        they are, so that equal errors of one machine in its slice and in its check do not cancel.
+        """
+        group = int(self.indices[rank])
+        return np.array([1, group]), np.array([1, (group - 1) % self.group_count])
 
 
 def add_checking_holders(members: Sequence[RingMember]) -> tuple[RingMember, ...]:
@@ -32,97 +48,27 @@ def add_checking_holders(members: Sequence[RingMember]) -> tuple[RingMember, ...
     )
 
 
-def list_check_rounds(members: Sequence[RingMember]) -> list[dict[int, int]]:
-    """Return maps from a rank to the rank that recomputes its slice, on another machine if any.
+def form_check_groups(members: tuple[RingMember, ...]) -> CheckGroups:
+    """Return the fewest groups that balance the work. On a lone machine, workers form them."""
+    topology = Topology(members)
+    if topology.machine_count == 1:
+        topology = Topology(members, is_flat=True)
+    machines = topology.machines[topology.ranks]
+    threads = np.array([members[rank].thread_count for rank in topology.ranks])
+    shares = threads * [not members[rank].checks_only for rank in topology.ranks]
+    sizes = np.bincount(machines, threads).astype(np.int64)
+    doubled_midpoints = 2 * sizes.cumsum() - sizes
 
-    A rank recomputes one slice in a round. Only a machine with most workers needs several rounds.
-    """
-    ranks = [rank for rank, member in enumerate(members) if member.computes]
-    [(machine, count)] = Counter(members[rank].machine for rank in ranks).most_common(1)
-    if count == len(ranks) or 2 * count <= len(ranks):
-        return [assign_checkers(members)]
-    majority = [rank for rank in ranks if members[rank].machine == machine]
-    others = [rank for rank in ranks if members[rank].machine != machine]
-    rounds = [
-        dict(zip(majority[start:], others, strict=False)) for start in range(0, count, len(others))
+    def estimate_load(groups: Int64Array) -> float:
+        own_loads = np.bincount(groups, shares)
+        return float(((own_loads + np.roll(own_loads, 1)) / np.bincount(groups, threads)).max())
+
+    candidates = [
+        np.unique(doubled_midpoints * count // (2 * sizes.sum()), return_inverse=True)[1][machines]
+        for count in (2, 3)
     ]
-    rounds[0].update(zip(others, majority, strict=False))
-    return rounds
-
-
-class Recomputation:
-    """One worker's part in one step. All workers of the generation must take part."""
-
-    def __init__(
-        self,
-        executor: StepExecutor,
-        rounds: Sequence[dict[int, int]],
-        step: int,
-        read_slice: Callable[[range], SlicePass],
-    ) -> None:
-        """rounds is from list_check_rounds. read_slice returns the slice at batch positions."""
-        self._executor, self._rounds = executor, rounds
-        self._members, self._rank = executor.context.plan.members, executor.context.rank
-        self._step, self._read_slice = step, read_slice
-        self._checked_statistics = np.zeros(get_statistic_count(executor.context.layout), np.int64)
-
-    def run_checked_slice(self, own_slice: SlicePass) -> None:
-        """Run own_slice through all layers. Raise ChecksumError if any slice's results differ."""
-        positions = own_slice.positions
-        slices = [range(*row) for row in self._gather_values(positions.start, positions.stop)]
-        checked_digests = []
-        for checkers in self._rounds:
-            checked = next((slices[r] for r, c in checkers.items() if c == self._rank), range(0))
-            statistics = self._compute_statistics(self._read_slice(checked))
-            self._checked_statistics += statistics
-            checked_digests.append(_compute_digest(statistics))
-        own_digest = _compute_digest(self._compute_statistics(own_slice))
-        for checkers, checked_digest in zip(self._rounds, checked_digests, strict=True):
-            digests = self._gather_values(own_digest, checked_digest)
-            for rank, checker in checkers.items():
-                if digests[rank][0] != digests[checker][1]:
-                    results = [(rank, digests[rank][0]), (checker, digests[checker][1])]
-                    raise ChecksumError(
-                        f"in step {self._step}, ranks {rank} and {checker} computed different "
-                        f"results for positions {slices[rank].start} to {slices[rank].stop}",
-                        self._find_suspects(slices[rank], results),
-                    )
-
-    def confirm_outcome(self, outcome: StepOutcome) -> None:
-        """Raise ChecksumError unless the checkers and second holders get the same outcome."""
-        context = self._executor.context
-        counts = context.held_state.get_pending_counts(context.confirmed_chunks)
-        self._executor.confirm_digest(
-            self._step,
-            outcome.digest,
-            np.append(self._checked_statistics, counts),
-            np.append(outcome.statistics, outcome.update_counts),
-        )
-
-    def _find_suspects(self, positions: range, results: list[tuple[int, int]]) -> list[int]:
-        """Let a third machine compute positions. results has two pairs of a rank and its digest."""
-        members = self._members
-        machines = {members[rank].machine for rank, _ in results}
-        if len(machines) == 1:
-            return [rank for rank, _ in results]
-        arbiters = (r for r, m in enumerate(members) if m.computes and m.machine not in machines)
-        if (arbiter := next(arbiters, None)) is None:
-            return []
-        third_slice = self._read_slice(positions if arbiter == self._rank else range(0))
-        own_digest = _compute_digest(self._compute_statistics(third_slice))
-        [digest] = self._gather_values(own_digest)[arbiter]
-        return [rank for rank, rank_digest in results if rank_digest != digest]
-
-    def _compute_statistics(self, slice_pass: SlicePass) -> Int64Array:
-        if self._executor.context.fetches_rows:
-            self._executor.fetch_rows(self._step, slice_pass.row_request)
-        return slice_pass.compute_statistics()
-
-    def _gather_values(self, *values: int) -> list[list[int]]:
-        table = self._executor.gather_values(self._step, np.array(values, np.int64))
-        rows: list[list[int]] = table.tolist()
-        return rows
-
-
-def _compute_digest(statistics: Int64Array) -> int:
-    return int.from_bytes(hashlib.sha256(statistics.tobytes()).digest()[:8], "little", signed=True)
+    candidates = [*(groups for groups in candidates if groups.any()), machines]
+    max_load = _MIN_LOAD_GAIN * min(map(estimate_load, candidates))
+    indices = np.full(len(members), NO_GROUP)
+    indices[topology.ranks] = next(g for g in candidates if estimate_load(g) <= max_load)
+    return CheckGroups(indices, int(indices.max()) + 1)

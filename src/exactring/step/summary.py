@@ -21,8 +21,7 @@ from exactring.transport.frames import FrameKey, Kind
 # A hop between machines takes as long as sending to 30 children (journal/summary-tree.md).
 MAX_GROUP_SIZE = 32
 
-_OWN_SUMMARY = "own summary"
-_DIGEST_WORDS = DIGEST_BYTES // 8
+DIGEST_WORDS = DIGEST_BYTES // 8
 _MAX_BYTES_PER_ENTRY = 512  # of a chunk, tensor or member
 _FIXED_BYTES = 1 << 16
 _CRC_BYTES = 4
@@ -45,6 +44,10 @@ Review = Callable[[Int64Array], tuple[Int64Array, Int64Array]]
 
 def share_member_values(member_values: Int64Array) -> tuple[Int64Array, Int64Array]:
     return member_values, member_values[:, :0]
+
+
+def omit_member_values(member_values: Int64Array) -> tuple[Int64Array, Int64Array]:
+    return member_values[:0], member_values[:, :0]
 
 
 class Result(NamedTuple):
@@ -95,12 +98,18 @@ def find_tree_neighbours(member_count: int, rank: int) -> tuple[int | None, list
 
 
 class SummaryTree:
-    def __init__(self, context: RingContext) -> None:
-        self._context = context
+    def __init__(self, context: RingContext, is_confirming: bool = False) -> None:
+        """The confirming tree is the mirror image of the other, so its root is the last rank."""
+        self._context, self._is_confirming = context, is_confirming
         member_count, layout = len(context.plan.members), context.layout
-        self._parent, self._subtrees = find_tree_neighbours(member_count, context.rank)
-        self._children = [ranks.start for ranks in self._subtrees]
-        self.peers = {*self._children, *([] if self._parent is None else [self._parent])}
+        self._ranks = range(member_count)[:: -1 if is_confirming else 1]  # by node
+        self._node = self._ranks.index(context.rank)
+        self._parent, self._subtrees = find_tree_neighbours(member_count, self._node)
+        self._children = [nodes.start for nodes in self._subtrees]
+        neighbours = [*self._children, *([] if self._parent is None else [self._parent])]
+        self.peers = {self._ranks[node] for node in neighbours}
+        self._own_summary = "own summary", is_confirming
+        self.sent_chunk_rows = self._build_chunk_rows(None)  # this worker's, in the last summary
         entry_count = layout.chunk_count + len(layout.tensors) + member_count
         self.payload_limit = _FIXED_BYTES + _MAX_BYTES_PER_ENTRY * entry_count
         self._result: Result | None = None
@@ -119,20 +128,20 @@ class SummaryTree:
     def add_summary_barrier(self, graph: Graph, summarize: Callable[[], Summary]) -> None:
         """Run summarize after the tasks that graph has so far, except the late ones."""
         signal = self._context.dataflow.signal
-        graph.add_barrier(lambda _: signal(_OWN_SUMMARY, summarize()), awaits_late=False)
+        graph.add_barrier(lambda _: signal(self._own_summary, summarize()), awaits_late=False)
 
     def add_round_trip(self, graph: Graph, shares_chunk_values: bool, review: Review) -> None:
-        keys = [FrameKey(Kind.SUMMARY, 0, child) for child in self._children]
+        keys = [self._get_key(Kind.SUMMARY, child) for child in self._children]
         graph.add_task(
             lambda inputs: self._pass_up(inputs, shares_chunk_values, review),
-            [_OWN_SUMMARY, *keys],
+            [self._own_summary, *keys],
             (),
             self.payload_limit,
         )
         if self._parent is not None:
             graph.add_task(
                 self._receive_result,
-                [FrameKey(Kind.RESULT, 0, self._parent)],
+                [self._get_key(Kind.RESULT, self._parent)],
                 (),
                 self.payload_limit,
             )
@@ -142,6 +151,9 @@ class SummaryTree:
         assert result is not None
         return result
 
+    def _get_key(self, kind: Kind, node: int) -> FrameKey:
+        return FrameKey(kind, int(self._is_confirming), self._ranks[node])
+
     def _pass_up(self, inputs: list[Any], shares_chunk_values: bool, review: Review) -> None:
         failpoints.hit("ring.summary")
         own: Summary = inputs[0]
@@ -149,7 +161,8 @@ class SummaryTree:
         member_rows = [
             np.concatenate([[self._context.rank], own.member_values], dtype=np.int64)[None]
         ]
-        chunk_rows = [self._build_chunk_rows(own.chunk_values)]
+        self.sent_chunk_rows = self._build_chunk_rows(own.chunk_values)
+        chunk_rows = [self.sent_chunk_rows]
         try:
             for payload in inputs[1:]:
                 message = _decode(payload, _SummaryMessage)
@@ -157,7 +170,7 @@ class SummaryTree:
                 member_rows.append(
                     _read_array(message.member_table).reshape(-1, member_rows[0].shape[1])
                 )
-                chunk_rows.append(_read_array(message.chunk_table).reshape(-1, 2 + _DIGEST_WORDS))
+                chunk_rows.append(_read_array(message.chunk_table).reshape(-1, 2 + DIGEST_WORDS))
         except (ValueError, *DECODE_ERRORS) as error:
             raise MalformedFrame(f"bad summary: {error}") from error
         member_table, chunk_table = np.concatenate(member_rows), np.concatenate(chunk_rows)
@@ -169,12 +182,12 @@ class SummaryTree:
             self._pass_down(result.tobytes(), own_values)
         else:
             message = _SummaryMessage(sums.tobytes(), member_table.tobytes(), chunk_table.tobytes())
-            self._context.send(FrameKey(Kind.SUMMARY, 0, self._parent), _encode(message))
+            self._context.send(self._get_key(Kind.SUMMARY, self._parent), _encode(message))
 
     def _build_chunk_rows(self, chunk_values: Int64Array | None) -> Int64Array:
         if chunk_values is None:
-            return np.empty((0, 2 + _DIGEST_WORDS), np.int64)
-        indices, digests = self._context.take_digests()
+            return np.empty((0, 2 + DIGEST_WORDS), np.int64)
+        indices, digests = self._context.take_digests(self._is_confirming)
         return np.column_stack([indices, chunk_values[indices], digests.view(np.int64)])
 
     def _build_result(
@@ -211,11 +224,10 @@ class SummaryTree:
     def _pass_down(self, result: bytes, subtree_values: Int64Array) -> None:
         """subtree_values has the own values of this worker and of all ranks below it."""
         failpoints.hit("ring.result")
-        rank = self._context.rank
-        for ranks in self._subtrees:
-            values = subtree_values[ranks.start - rank : ranks.stop - rank]
+        for nodes in self._subtrees:
+            values = subtree_values[nodes.start - self._node : nodes.stop - self._node]
             payload = _encode(_Envelope(result, values.tobytes()))
-            self._context.send(FrameKey(Kind.RESULT, 0, ranks.start), payload)
+            self._context.send(self._get_key(Kind.RESULT, nodes.start), payload)
         try:
             message = _decode(np.frombuffer(result, np.uint8), _ResultMessage)
             self._result = Result(

@@ -44,6 +44,10 @@ class Synchronizer:
         # A repair would hide a flipped bit that the steps in memory have read.
         context = self._context
         context.weights.verify_table_checksum(context.computes and not context.fetches_rows)
+        return self.repair(step)
+
+    def repair(self, step: int) -> WeightsDigest:
+        """Make all compute weights those of the committed state."""
         result, is_stale = self._compare_checksums(step)
         if is_stale.any():
             self._repair_weights(step, is_stale, result.chunk_values)

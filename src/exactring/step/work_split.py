@@ -31,9 +31,11 @@ class WorkSplit:
 
     def list_slices(self) -> Int64Array:
         """Return the start and stop position of each rank's samples."""
-        stops = self._shares.cumsum()
-        edges: Int64Array = np.column_stack([stops - self._shares, stops])
-        return edges * self._sample_count // int(stops[-1])
+        return cut_positions(range(self._sample_count), self._shares)
+
+    def get_shares(self, other_thread_counts: Int64Array) -> Int64Array:
+        """Return each rank's share, plus the usual one for other_thread_counts threads."""
+        return self._shares + other_thread_counts * _UNIT
 
     def record_times(self, sample_counts: Int64Array, busy_times_us: Int64Array) -> None:
         """Move the shares toward equal busy times: quickly at first, then slowly, to ignore noise.
@@ -55,6 +57,13 @@ class WorkSplit:
         targets = np.clip(targets, measured_shares // 2, measured_shares * 2)
         shares = shares + (targets - shares) // damping
         self._shares[self._computes] = _limit_shares(shares, threads)
+
+
+def cut_positions(positions: range, shares: Int64Array) -> Int64Array:
+    """Return the start and stop of a consecutive part of positions for each share."""
+    stops = shares.cumsum()
+    edges: Int64Array = np.column_stack([stops - shares, stops])
+    return positions.start + edges * len(positions) // int(stops[-1])
 
 
 def _limit_shares(shares: Int64Array, thread_counts: Int64Array) -> Int64Array:

@@ -4,7 +4,7 @@ from exactring.numerics.slice_trainer import SliceTrainer
 from tests.support.rings import RingCluster, build_members
 
 
-def draw_cluster(generator, job):
+def draw_cluster(generator, job, **plan_options):
     machines = [
         "".join(generator.choices("cch", k=generator.randint(1, 3)))
         for _ in range(generator.randint(2, 4))
@@ -21,6 +21,7 @@ def draw_cluster(generator, job):
         replica_count=replica_count,
         collective=generator.choice(["ring", "ring", "direct", "flat-ring"]),
         factor_group_size=generator.choice([None, 0, 1, 2, 4]),
+        **plan_options,
     )
     for worker in cluster.workers:
         options = generator.choice([None, 97, 300]), generator.choice([None, True, False])

@@ -205,7 +205,8 @@ class WorkerGeneration:
         members = tuple(
             RingMember(m.machine, m.host, m.port, m.thread_count, m.computes) for m in plan.members
         )
-        if plan.recompute_fraction or max(plan.recomputed_steps, default=0) > plan.step:
+        recomputed_steps = frozenset(step for step in plan.recomputed_steps if step > plan.step)
+        if plan.recompute_fraction or recomputed_steps:
             members = add_checking_holders(members)
         return RingPlan(
             run_key=f"{plan.run_id}:{plan.job_hash}",
@@ -214,6 +215,8 @@ class WorkerGeneration:
             holders=np.frombuffer(plan.holders, "<i4").reshape(-1, plan.replica_count).copy(),
             collective=plan.collective,
             link_timeout_s=plan.failure_timeout_s,
+            recompute_fraction=plan.recompute_fraction,
+            recomputed_steps=recomputed_steps,
         )
 
     def _report_failure(self, error: Exception) -> None:

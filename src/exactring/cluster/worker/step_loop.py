@@ -1,7 +1,5 @@
 """One worker's commits and saves within a generation. step/pipeline.py runs the steps."""
 
-import functools
-import math
 import time
 from collections.abc import Callable
 from contextlib import suppress
@@ -59,10 +57,7 @@ class StepLoop:
         self._held_state, self._retained_state = held_state, retained_state
         self._executor = executor
         self._saver, self._send, self._get_save_flags = saver, send, get_save_flags
-        is_recomputed = functools.partial(_is_recomputed_step, plan)
-        self._pipeline = StepPipeline(
-            executor, source, plan.last_step, plan.slice_sizes, is_recomputed
-        )
+        self._pipeline = StepPipeline(executor, source, plan.last_step, plan.slice_sizes)
         self._step_durations_s: list[float] = []
         self._reported_byte_count = 0
         self.recent_step_s = 0.0  # a maximum of the steps' durations that decays
@@ -152,16 +147,10 @@ class StepLoop:
         summary = summarize_step(job, self._layout, step, outcome.statistics, outcome.update_counts)
         if summary.overflow is not None:
             self._held_state.rollback()
-            if not _is_recomputed_step(self._plan, step):
+            if not self._executor.context.plan.is_recomputed(step):
                 raise UnconfirmedOverflowError(step)
             return summary.overflow, SaveFlags(0)
         entry = build_step_entry(job, previous, step, samples, summary, outcome.digest)
         self._retained_state.commit_step(entry, self._start.generation)
         self._retained_state.slice_size = len(self._pipeline.positions)
         return None, SaveFlags(outcome.flags)
-
-
-def _is_recomputed_step(plan: Plan, step: int) -> bool:
-    fraction = plan.recompute_fraction
-    is_due = math.floor(step * fraction) > math.floor((step - 1) * fraction)
-    return is_due or step in plan.recomputed_steps

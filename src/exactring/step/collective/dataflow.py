@@ -82,9 +82,12 @@ class Graph:
         self.successors[predecessor].append(successor)
         self.input_counts[successor] += 1
 
-    def add_barrier(self, run: Callable[[list[Any]], None], awaits_late: bool = True) -> None:
+    def add_barrier(
+        self, run: Callable[[list[Any]], None], awaits_late: bool = True, start: int = 0
+    ) -> int:
+        """Add a task that runs after those from the index start on, and return its index."""
         skipped = set() if awaits_late else self._late_indices
-        self.add_task(run, (), predecessors=set(range(len(self.tasks))) - skipped)
+        return self.add_task(run, (), predecessors=set(range(start, len(self.tasks))) - skipped)
 
 
 class Dataflow:

@@ -1,5 +1,6 @@
 """What the coordinator decides about one generation's data plane."""
 
+import math
 from typing import TYPE_CHECKING, Literal, NamedTuple
 
 if TYPE_CHECKING:  # the command line imports Collective, and starts faster without NumPy
@@ -28,6 +29,17 @@ class RingPlan(NamedTuple):
     # Machines per group for all hidden layers, or 0 for no factor exchange; for tests and
     # benchmarks. None chooses by cost (step/factors/tiling.py).
     factor_group_size: int | None = None
+    recompute_fraction: float = 0.0  # of the steps, in which a second machine checks each slice
+    recomputed_steps: frozenset[int] = frozenset()  # further such steps
+
+    def is_recomputed(self, step: int) -> bool:
+        fraction = self.recompute_fraction
+        is_due = math.floor(step * fraction) > math.floor((step - 1) * fraction)
+        return is_due or step in self.recomputed_steps
+
+    @property
+    def recomputes_any_step(self) -> bool:
+        return bool(self.recompute_fraction or self.recomputed_steps)
 
     @property
     def has_many_links(self) -> bool:

@@ -204,9 +204,11 @@ def _skip_holders(phase: Phase, holders: Int64Array, is_holder: Mask) -> Phase:
 
 
 def _order_holders(holders: Int64Array, roots: Int64Array, member_count: int) -> Int64Array:
-    """Return each chunk's holders in rank order, from its root on."""
+    """Return each chunk's distinct holders in rank order from its root on, and then NO_PEER."""
     offsets: Int64Array = np.sort((holders - roots[:, None]) % member_count)
-    return (offsets + roots[:, None]) % member_count
+    offsets[:, 1:][offsets[:, 1:] == offsets[:, :-1]] = member_count
+    offsets.sort()
+    return np.where(offsets == member_count, NO_PEER, (offsets + roots[:, None]) % member_count)
 
 
 def _route_totals(rank: int, roots: Int64Array, chains: Int64Array) -> Phase:
@@ -215,7 +217,8 @@ def _route_totals(rank: int, roots: Int64Array, chains: Int64Array) -> Phase:
     for stage, holders in enumerate(chains.T):
         stages = np.full_like(roots, stage)
         phase.incoming.extend(_select_hops((holders == rank) & (roots != rank), roots, stages))
-        phase.outgoing.extend(_select_hops((roots == rank) & (holders != rank), holders, stages))
+        sends = (roots == rank) & (holders != rank) & (holders != NO_PEER)
+        phase.outgoing.extend(_select_hops(sends, holders, stages))
     return phase
 
 

@@ -64,7 +64,7 @@ class _Task(NamedTuple):
     batch: ChunkBatch
     layer_index: int  # the lowest of the trainer's layers that the batch reads
     event: Hashable  # provides the parts that the batch packs
-    reported: Int64Array  # indices into the batch
+    hashed: tuple[Int64Array, ...]  # the indices in the batch of reported, and of confirmed chunks
     update_count: int
 
 
@@ -76,8 +76,9 @@ def _omit_chunks(phase: Phase, is_omitted: Mask) -> Phase:
 
 
 class DenseFlow:
-    def __init__(self, context: RingContext, tiling: Tiling) -> None:
+    def __init__(self, context: RingContext, tiling: Tiling, is_recomputed: bool) -> None:
         self._context, self._tiling, layout = context, tiling, context.layout
+        self._is_recomputed = is_recomputed
         tensor_layers = np.array([tensor.layer_index for tensor in layout.tensors])
         self._layers = tensor_layers[layout.chunk_table[: layout.dense_chunk_count, 0]].tolist()
         self._value_counts = layout.chunk_value_counts[: layout.dense_chunk_count].tolist()
@@ -85,6 +86,7 @@ class DenseFlow:
         self._replicates_factors = choose_factor_replicated_chunks(
             context.plan, layout, context.trainer.job
         )
+        self.has_factors = any(self._is_tile) or bool(self._replicates_factors.any())
         cluster = describe_cluster(context.plan)
         batch_size = cluster.thread_count * _BATCH_VALUES_PER_THREAD
         self._max_frame_size = max(_MAX_FRAME_VALUE_COUNT, batch_size)
@@ -104,7 +106,6 @@ class DenseFlow:
             self._factors = create_group_flow(context, coalescer, self._tiling)
             self._factors.add_tasks()
         elif self._replicates_factors.any():
-            context.trainer.keeps_factors = True
             self._factors = create_replica_flow(context, coalescer, self._replicates_factors)
             self._factors.add_tasks()
         phases = (
@@ -208,9 +209,12 @@ class DenseFlow:
 
     def _choose_update_actions(self, chunk: int) -> int:
         routes = self._context.routes
+        missing_count: int = self._context.plan.holders[chunk].tolist().count(NO_PEER)
+        report = Action.REPORT | Action.MISSING_REPLICA * missing_count
         return (
             Action.UPDATE
-            | Action.REPORT * bool(routes.is_reporter[chunk])
+            | report * bool(routes.is_reporter[chunk])
+            | Action.CONFIRM * bool(self._is_recomputed and routes.is_confirmer[chunk])
             | Action.PACK_DIFFERENCES * ((Kind.DENSE_DIFFERENCES, chunk) in self._stages)
             | Action.ADD_DIFFERENCES * self._context.computes
         )
@@ -251,9 +255,9 @@ class DenseFlow:
         elif key.kind == Kind.DENSE_PARTIAL:
             layer_index = min(self._layers[chunk] for chunk, _ in members)
             inputs = (get_layer_event(layer_index), *inputs)
-        reported = np.flatnonzero(actions & Action.REPORT)
+        hashed = tuple(np.flatnonzero(actions & a) for a in (Action.REPORT, Action.CONFIRM))
         update_count = np.count_nonzero(actions & Action.UPDATE)
-        task = _Task(key, batch, layer_index, event, reported, int(update_count))
+        task = _Task(key, batch, layer_index, event, hashed, int(update_count))
         run = functools.partial(self._run_batch, task)
         task_index = coalescer.graph.add_task(run, inputs, key.priority)
         if (actions & Action.ADD_DIFFERENCES).any():
@@ -292,7 +296,8 @@ class DenseFlow:
             context.records.busy_seconds.append(gradient_time_ns / 1e9 / context.thread_count)
         for _ in range(task.update_count):
             failpoints.hit("ring.update")
-        if len(task.reported) == len(chunks):  # selecting rows would release the GIL
-            context.record_digests(chunks, digests)
-        elif len(task.reported):
-            context.record_digests(chunks[task.reported], digests[task.reported])
+        for is_confirming, indices in zip((False, True), task.hashed, strict=True):
+            if len(indices) == len(chunks):  # selecting rows would release the GIL
+                context.record_digests(chunks, digests, is_confirming)
+            elif len(indices):
+                context.record_digests(chunks[indices], digests[indices], is_confirming)

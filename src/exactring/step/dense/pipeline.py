@@ -48,6 +48,8 @@ class Action(enum.IntEnum):
     PACK_DIFFERENCES = 16
     GATHER = 32
     ADD_DIFFERENCES = 64
+    CONFIRM = 128  # hash the update as the second holder
+    MISSING_REPLICA = 256  # times the number of replicas for which the reporter adds the checksum
 
 
 class Total(enum.IntEnum):
@@ -64,6 +66,7 @@ class Total(enum.IntEnum):
 
 
 _TOTAL_COUNT = len(Total)
+_NEEDS_DIGEST = Action.REPORT | Action.CONFIRM
 _NEEDS_DIFFERENCES = Action.REPORT | Action.PACK_DIFFERENCES | Action.ADD_DIFFERENCES
 
 
@@ -160,9 +163,12 @@ def _process_chunk(
         raise ValueError("a chunk to update is not held")
     if actions & Action.REPORT:
         _add_total(totals, Total.REPORTED_TOTAL_CHECKSUM, checksum)
-        update_trees(trees, chunks, state.words, state.newest_offsets, digests[index : index + 1])
+        for _ in range(actions // Action.MISSING_REPLICA.value):
+            _add_total(totals, Total.REPLICA_TOTAL_CHECKSUM, checksum)
     else:
         _add_total(totals, Total.REPLICA_TOTAL_CHECKSUM, checksum)
+    if actions & _NEEDS_DIGEST:
+        update_trees(trees, chunks, state.words, state.newest_offsets, digests[index : index + 1])
     if actions & Action.PACK_DIFFERENCES:
         parts[2 * index + 1] = part = pack_with_buffer(differences, scratch[_BUFFER_START:])
         set_part(table, batch.output_slots[index, 1], part)
@@ -190,7 +196,7 @@ def process_chunks(
 ) -> tuple[Int64Array, Bytes, list[Bytes]]:
     """Return the totals, each chunk's digest, and the memory of the parts that it packs.
 
-    table is the part table of codec.parts. A digest is undefined without the action REPORT.
+    table is the part table of codec.parts. A digest is undefined without REPORT or CONFIRM.
     """
     count, nothing = len(batch.chunk_indices), np.empty(0, np.uint8)
     digests = np.empty((count, DIGEST_BYTES), np.uint8)

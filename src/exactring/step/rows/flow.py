@@ -54,6 +54,8 @@ class SparseFlow:
             context.plan, context.rank, self._first_chunk, self._delivery
         )
         self._levels = routes.levels
+        confirmed = context.confirmed_chunks
+        self._confirmed_chunks = confirmed[confirmed >= self._first_chunk]
         self.sources = routes.list_level_peers().union(routes.replica_sources)
         self.targets = routes.list_level_peers().union(routes.replica_targets)
         self._fetches = context.fetches_rows
@@ -87,12 +89,13 @@ class SparseFlow:
         if tree.take_result().sums[0]:
             raise ChecksumError(f"the embedding rows fetched for step {step} are not those served")
 
-    def add_tasks(self, graph: Graph, updates: bool) -> list[int]:
+    def add_tasks(self, graph: Graph, updates: bool, is_recomputed: bool = False) -> list[int]:
         """Add a step's tasks or, without updates, only those that fetch rows.
 
         Return the indices of the tasks after which this worker's tables are current.
         """
         context, routes, storing_tasks = self._context, self._routes, []
+        first_task = len(graph.tasks)
         if self._levels or routes.owned_chunks.any():
             has_gradients = updates and context.computes
             inputs = [get_layer_event(0), PEERS_READY] if has_gradients else []
@@ -117,6 +120,8 @@ class SparseFlow:
                 _UPDATE_PRIORITY,
                 self._codec.compute_payload_limit(mask),
             )
+        if is_recomputed and len(self._confirmed_chunks):
+            graph.add_barrier(self._hash_confirmed_chunks, awaits_late=False, start=first_task)
         return storing_tasks
 
     def _add_level_tasks(self, graph: Graph, index: int) -> int:
@@ -271,6 +276,9 @@ class SparseFlow:
 
     def _hash_owned_chunks(self, _: list[Any]) -> None:
         self._context.hash_chunks(np.flatnonzero(self._routes.owned_chunks) + self._first_chunk)
+
+    def _hash_confirmed_chunks(self, _: list[Any]) -> None:
+        self._context.hash_chunks(self._confirmed_chunks, is_confirming=True)
 
     # Down the levels.
 
