@@ -84,6 +84,7 @@ The [manual](../README.md#manual) describes the present. [`bugs/`](bugs/) has th
 - [misread-inputs](misread-inputs.md): Grouped amounts, periods, sentinels and subtotals.
 - [ambiguous-inputs](ambiguous-inputs.md): Inputs that cannot be refused, because a correct one has the same bytes.
 - [read-plan](read-plan.md): Draft a plan from the first rows, and repeat the splits that it misread.
+- [table-snapshots](table-snapshots.md): Delta Lake and Iceberg: the library lists the files, and each task applies its own deletions.
 - [prepare](prepare.md): The speed of the sequential reader; replaced by [prepare-graph](prepare-graph.md).
 - [prepare-graph](prepare-graph.md): `prepare` as repeatable tasks.
 - [dataset-pages](dataset-pages.md): Each page carries its own hash path.

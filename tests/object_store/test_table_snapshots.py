@@ -45,7 +45,8 @@ def write_iceberg_table(root):
 
 @pytest.mark.parametrize("write_table", [write_delta_table, write_iceberg_table])
 def test_uploaded_table_gives_the_local_dataset(preparer, tmp_path, server, write_table):
-    write_table(root := tmp_path / write_table.__name__)
+    write_table(root := tmp_path / "loans")
+    root = root.rename(tmp_path / f"{write_table.__name__} #1%20")
     for path in filter(lambda path: path.is_file(), root.rglob("*")):
         server.write_object(str(path.relative_to(tmp_path)), path.read_bytes())
     expected, url = preparer.prepare_inputs(root, keys=["id"]), f"s3://{BUCKET}/{root.name}"

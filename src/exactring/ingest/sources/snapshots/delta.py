@@ -7,7 +7,7 @@ import uuid
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
-from urllib.parse import unquote, urlsplit
+from urllib.parse import quote, unquote, urlsplit
 
 import pyarrow as pa
 from deltalake import DeltaTable
@@ -39,7 +39,7 @@ _ENCODED_UUID_LENGTH = 20
 
 def list_data_files(root: Path, choice: SnapshotChoice, _warn: object) -> Iterator[DataFile]:
     try:
-        uri = str(root) if isinstance(root, S3Path) else root.absolute().as_uri()
+        uri = quote(str(root), ":/") if isinstance(root, S3Path) else root.resolve().as_uri()
         table = DeltaTable(uri, choice.snapshot_id, build_storage_options(root))
         if features := sorted({*(table.protocol().reader_features or ())} - _READER_FEATURES):
             raise ValueError(f"its reader features {features} are not supported")
@@ -51,7 +51,7 @@ def list_data_files(root: Path, choice: SnapshotChoice, _warn: object) -> Iterat
     if choice.snapshot_id not in (None, table.version()):
         raise ValueError(f"its latest version is {table.version()}")
     schema = bytes(pa.schema(_list_fields(table)).serialize())
-    snapshot = Snapshot("delta", str(root.absolute()), str(table.version()), None, schema)
+    snapshot = Snapshot("delta", str(root), str(table.version()), None, schema)
     names = {"path", "size_bytes", "deletion_vector"}.intersection(actions.column_names)
     partitions = {}
     if table.metadata().partition_columns and actions.num_rows:

@@ -85,7 +85,7 @@ def list_data_files(
     is_in_table = (
         path.parent.name == "metadata" and "write.metadata.path" not in metadata.properties
     )
-    root = path.absolute().parent.parent if is_in_table else parse_uri(metadata.location)
+    root = path.parent.parent if is_in_table else parse_uri(metadata.location)
     file_io, snapshot_id = _PathFileIO(metadata.location, root), choice.snapshot_id
     if snapshot_id is not None and metadata.snapshot_by_id(snapshot_id) is None:
         raise ValueError(f"it has expired, or is not in {path.name}")

@@ -44,15 +44,17 @@ def find_table_kind(path: Path) -> TableKind | None:
 
 def list_snapshot(kind: TableKind, path: Path, choice: SnapshotChoice, warn: Warn) -> list[Source]:
     """Return the data files in the order that a directory of only those files would have."""
+    path = path.absolute()  # for other machines
     subject = f"the {kind.title} table {path}"
     subject = subject if choice.snapshot_id is None else f"snapshot {choice[0]} of {subject}"
     with require_extra(kind.format, subject):
         module = importlib.import_module(f"{__package__}.{kind.format}")
     try:
         files: list[DataFile] = list(module.list_data_files(path, choice, warn))
-    except ExactringError:
-        raise
-    except Exception as error:  # neither library has one base class for its errors
+    except BaseException as error:  # neither library has one base class for its errors
+        is_panic = type(error).__name__ == "PanicException"  # of deltalake, as after a fork
+        if isinstance(error, ExactringError) or not (is_panic or isinstance(error, Exception)):
+            raise
         raise InputError(f"cannot read {subject}: {error}") from error
     if not files:
         return []
@@ -81,7 +83,7 @@ def list_snapshot(kind: TableKind, path: Path, choice: SnapshotChoice, warn: War
 
     def build_sort_key(file: DataFile) -> tuple[bool, list[tuple[list[str | int], str]]]:
         """A file outside the table, as of a shallow clone, is last wherever the table is."""
-        parts = file.path.absolute().parts
+        parts = file.path.parts
         return parts[: len(root.parts)] != root.parts, [*map(build_natural_key, parts)]
 
     return [
