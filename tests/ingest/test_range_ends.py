@@ -45,6 +45,22 @@ def test_range_includes_the_float32_values_at_its_ends(preparer, start, format_e
     assert count_excluded(preparer, LARGE_FLOATS, preprocessing=preparer.output) == 3
 
 
+@pytest.mark.parametrize("start", range(5))
+@pytest.mark.parametrize("format_end", [int, np.format_float_positional])
+@pytest.mark.parametrize("is_range", [False, True])
+def test_job_selects_the_float32_keys_of_prepare_or_refuses(preparer, start, format_end, is_range):
+    floats = LARGE_FLOATS[[start, start + 2]]
+    ends = [str(format_end(end)).rstrip(".") for end in floats]
+    column_filter = build_range(*ends) if is_range else ColumnFilter(column="k", values=ends)
+    preparer.prepare_inputs(build_table(LARGE_FLOATS), keys=["k"], numeric=["k"])
+    try:
+        selected = select_job_records(preparer.output, column_filter).records
+    except InputError as error:
+        assert format_end is int and "shortest digits of a float32" in str(error)
+    else:
+        assert selected.count == 2 + is_range
+
+
 def test_job_compares_an_integer_key_beside_a_float32_exactly(preparer):
     preparer.prepare_inputs(build_table([100_000_001, 100_000_020]), keys=["k"])
     bounds = build_range(100_000_000, 100_000_016)

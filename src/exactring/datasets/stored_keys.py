@@ -11,6 +11,9 @@ from exactring.job.spec import Index, Spec
 MAX_EXCLUDED_VALUE_COUNT = 200_000_000
 ROW_BYTES = 16  # of a row of a digest table, and of an entry of a sample
 
+_THREE_ITEMS = msgspec.Meta(min_length=3, max_length=3)
+LayoutCounts = tuple[tuple[Index, Index], ...]
+
 
 class KeyShape(Spec, frozen=True, order=True, array_like=True):
     """pattern has A for each run of letters and 9 for each run of digits; for many runs, 99 or AA.
@@ -31,6 +34,8 @@ class KeyProfile(Spec, frozen=True, kw_only=True):
 
     shapes: tuple[KeyShape, ...] = ()
     text_shapes: tuple[KeyShape, ...] = ()
+    # For each level of describe_written_keys, pairs of a code and the most rows of one input.
+    layouts: Annotated[tuple[LayoutCounts, ...], _THREE_ITEMS] = ((), (), ())
     affixes: tuple[Index, ...] = ()  # the hashes of keys without their digits
     sample: bytes = b""
     current_sample: bytes = b""  # of the keys since the last input that repeated most of them
@@ -49,6 +54,7 @@ class StoredKeyColumn(Spec, frozen=True, kw_only=True, omit_defaults=True):
     kind: ColumnKind | None = None  # how its cells are read; None until it has a value
     type: KeyType | None = None
     has_offsets: bool = False  # whether a key's day is another one in UTC than in its time zone
+    has_large_float32: bool = False  # whether a key is another integer than its float32 cell
     table_hash: Annotated[str, msgspec.Meta(pattern=r"\A[0-9a-f]{64}\Z")] | None = None
     is_converted: bool = False  # from format 3 or lower, so its table also has unfolded keys
     date_order: str | None = None  # of the dates that such a table has as they were written
@@ -62,7 +68,7 @@ class StoredKeyColumn(Spec, frozen=True, kw_only=True, omit_defaults=True):
 
 
 class ExclusionCount(Spec, frozen=True, kw_only=True):
-    """The records that one exclusion selected. All the values of a column are one exclusion."""
+    """The records of one exclusion. A column's carried values are one, like its new ones."""
 
     column: str
     exclusion: str  # "values", "missing", or MIN..MAX

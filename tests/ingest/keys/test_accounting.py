@@ -39,7 +39,8 @@ ORDINARY_WEEKS = {
     "every other key deleted": [KEYS[::2]],
     "window": [range(4200, 4700)],
     "one more digit": [range(4500, 12000)],
-    "new block": [range(100_000, 100_300)],
+    "new block": [KEYS[8:], range(100_000, 100_300)],
+    "next power of ten": [range(10_000, 10_300)],
     "older records": [range(3000, 4100)],
     "files by last digit": [range(4600 + digit, 5600, 10) for digit in range(10)],
     "new series": [KEYS, [f"N{key}" for key in range(5000, 5200)]],
@@ -122,6 +123,13 @@ def test_counts_are_reported_by_file(preparer):
         ("values", True, (1, 2)),
         ("4198..4202", False, (2, 3)),
     ]
+
+
+def test_new_values_are_counted_apart_from_carried_ones(preparer):
+    prepare_week(preparer, [KEYS], 4107)
+    prepare_week(preparer, [KEYS], 4107, 4500, 4501)
+    counts = preparer.result.exclusion_counts
+    assert [(x.is_carried, x.record_counts) for x in counts] == [(True, (1,)), (False, (2,))]
 
 
 def test_integer_column_widens_to_text_and_stays_text(preparer):

@@ -2,12 +2,12 @@
 
 import hashlib
 import random
+import re
 import uuid
 import zlib
 
 import pytest
 
-from exactring.datasets.manifest import read_manifest
 from exactring.errors import InputError
 from exactring.ingest.options import Dialect
 from tests.support.exclusions import write_bundle_preprocessing
@@ -39,6 +39,7 @@ SPARSE = [str(random.Random(seed).randrange(10**8, 10**9)) for seed in range(600
 UUIDS, CODES = [str(uuid.UUID(hash_key(index))) for index in range(600)], draw_codes(600)
 ADDRESSES = [f"{(code * 4)[: 4 + index % 25]}@example.com" for index, code in enumerate(CODES)]
 BRANCHES = [f"{branch}-{number}" for number in range(2000, 2200) for branch in ("NY", "LA", "SF")]
+NAMES = [re.sub("[0-9@.]", " ", address).title().replace(" ", "") for address in ADDRESSES]
 STRAY_KEYS = ["TEST", "", "TMP-1", "7a", "1-2"]
 
 # The keys of the first week, and the files of the second.
@@ -59,6 +60,19 @@ CHANGED_WEEKS = {
     "further prefix": (LOANS, [LOANS, format_keys("US-LN-{:06}", 1, 101)]),
     "hexadecimal": (format_keys("{}", 500, 3000), [format_keys("{:x}", 500, 3000)]),
     "truncation like a backfill": (SPARSE, [SPARSE, [key[:-1] for key in SPARSE]]),
+    "hashed uuids": (UUIDS, [[*map(hash_key, UUIDS)]]),
+    "one hashed uuid": (UUIDS, [[*delete_excluded_key(UUIDS), hash_key(UUIDS[EXCLUDED_INDEX])]]),
+    "hashed uuids beside a sentinel": ([*UUIDS, "f" * 32], [[*map(hash_key, UUIDS), "f" * 32]]),
+    "padded check digits": (LOANS, [[*map("{}5".format, LOANS)]]),
+    "some padded check digits": (LOANS, [[*map("{}5".format, LOANS[:50]), *LOANS[50:]]]),
+    "only some padded check digits": (LOANS, [[*map("{}5".format, LOANS[:50])]]),
+    "padded check digits in a panel": (LOANS, [LOANS, [*map("{}5".format, LOANS)]]),
+    "truncated padded keys": (LOANS, [[key[:-1] for key in LOANS[:50]], LOANS[50:]]),
+    "check digits beside a sentinel": ([*SPARSE, "9" * 15], [[*map("{}5".format, SPARSE)]]),
+    "check digits like a sentinel": ([*NUMBERS, *["9" * 7] * 9], [[*map("{}5".format, NUMBERS)]]),
+    "tokens": (NUMBERS, [[*map("TK{}".format, SPARSE[:60]), *NUMBERS[60:]]]),
+    "renumbered keys": (NUMBERS, [range(50_000_000, 50_000_600)]),
+    "names with a suffix": (NAMES, [[f"{name}1" for name in NAMES]]),
 }
 ORDINARY_WEEKS = {
     "backfill": (NUMBERS, [range(99_700, 100_000), NUMBERS]),
@@ -69,6 +83,20 @@ ORDINARY_WEEKS = {
     "series with a deleted number": (
         LOANS,
         [delete_excluded_key(LOANS), format_keys("MG-{:06}", 1, 100)],
+    ),
+    "wider padding in a window": (LOANS, [format_keys("LN-{:07}", 200, 800)]),
+    "wider padding of one file": (LOANS, [LOANS[200:400], format_keys("LN-{:07}", 401, 601)]),
+    "new records with wider padding": (LOANS, [format_keys("LN-{:07}", 601, 700)]),
+    "padded counter that overflows": (
+        format_keys("LN-{:03}", 1, 601),
+        [format_keys("LN-{}", 601, 1400)],
+    ),
+    "uuids without hyphens": (UUIDS[:500], [[key.replace("-", "") for key in UUIDS[200:]]]),
+    "new uuids": (UUIDS[:500], [UUIDS[500:]]),
+    "series beside uuids": (UUIDS, [UUIDS[200:], format_keys("MG{}", 1, 200)]),
+    "one more digit beside a sentinel": (
+        [*range(9400, 10_000), 99_999],
+        [[*range(9700, 10_300), 99_999]],
     ),
     "more codes": (CODES[:60], [CODES[20:]]),
     "more codes than few": (CODES[:12], [CODES[10:]]),
@@ -97,6 +125,30 @@ def test_ordinary_week_is_accepted(preparer, name):
     expected = [index for index, key in enumerate(cells) if key == keys[EXCLUDED_INDEX]]
     for _ in range(2):
         assert prepare_week(preparer, files, ignore=["id"]) == expected
+
+
+def test_replaced_keys_of_an_earlier_layout_cause_a_warning(preparer):
+    prepare_week(preparer, [UUIDS], UUIDS[EXCLUDED_INDEX])
+    assert prepare_week(preparer, [[uuid.UUID(hash_key(key)) for key in UUIDS]]) == []
+    assert "no earlier key was found" in str(preparer.result.warnings)
+
+
+@pytest.mark.parametrize("export", ["snapshot", "window", "increment"])
+def test_series_that_reuses_an_excluded_number_is_refused_only_once(preparer, export):
+    def list_files(week):
+        start = {"snapshot": 1, "window": 50 * week, "increment": 601}[export]
+        first_number = 1 + 60 * (week - 1) * (export == "increment")
+        return [[*range(start, 601), *format_keys("MG{}", first_number, 60 * week + 1)]]
+
+    prepare_week(preparer, [range(1, 601)], 7, 107)
+    with pytest.raises(InputError, match="'MG7'"):
+        prepare_week(preparer, list_files(1))
+    for week in range(1, 5):
+        expected = [index for index, key in enumerate(*list_files(week)) if key in (7, 107)]
+        allowed = ["id"] * (week == 1)
+        assert prepare_week(preparer, list_files(week), allow_unmatched=allowed) == expected
+    with pytest.raises(InputError, match=REFUSAL):
+        prepare_week(preparer, [format_keys("LN{}", 1, 601)])
 
 
 @pytest.mark.parametrize("reader_version", [3, 4])
@@ -142,17 +194,6 @@ def test_date_category_loses_its_embedding_row_in_any_spelling(preparer):
     assert preparer.result.manifest.preprocessing.categorical_columns[0].cardinality == 4
 
 
-@pytest.mark.xfail(strict=True, reason="the changed keys have the shape of new records")
-@pytest.mark.parametrize(
-    ("keys", "changed"),
-    [(UUIDS, [*map(hash_key, UUIDS)]), (LOANS, [*map("{}5".format, LOANS[:50]), *LOANS[50:]])],
-)
-def test_changed_keys_of_an_earlier_shape_are_refused(preparer, keys, changed):
-    prepare_week(preparer, [keys], keys[EXCLUDED_INDEX])
-    with pytest.raises(InputError, match=REFUSAL):
-        prepare_week(preparer, [changed])
-
-
 @pytest.mark.xfail(
     strict=True, reason="an earlier release stored no shapes and no key's date order"
 )
@@ -167,11 +208,3 @@ def test_released_bundle_refuses_changed_keys_beside_a_match(preparer, keys, cha
     prepare_week(preparer, [keys], keys[0], dialect=Dialect(reader_version=3))
     with pytest.raises(InputError):
         prepare_week(preparer, [changed], preprocessing=write_bundle_preprocessing(preparer.output))
-
-
-@pytest.mark.xfail(strict=True, raises=InputError, reason="MG7 looks like 7 with a new prefix")
-def test_new_series_that_reuses_an_excluded_number_is_accepted(preparer):
-    keys = format_keys("{}", 1, 601)
-    prepare_week(preparer, [keys], "7")
-    prepare_week(preparer, [keys, format_keys("MG{}", 1, 101)])
-    assert read_manifest(preparer.output).included_count == 699

@@ -167,18 +167,22 @@ class _ColumnAccount:
         return [*items, *column.ranges, *marks]
 
     def list_counts(self) -> list[ExclusionCount]:
-        column = self.column
-        names = {VALUES: bool(column.carried)} if column.carried or column.given else {}
-        names |= {describe_range(item): item in column.carried_ranges for item in column.ranges}
+        column, counts = self.column, dict[tuple[str, bool], list[int]]()
+        if column.carried:
+            counts[VALUES, True] = [item.carried_count for item in self._files]
+        if column.given and (self._summary.new_value_count or not column.carried):
+            counts[VALUES, False] = [
+                item.selected_counts.get(VALUES, 0) - item.carried_count for item in self._files
+            ]
+        names = {describe_range(item): item in column.carried_ranges for item in column.ranges}
         names |= {MISSING: self._summary.carries_missing} if column.excludes_missing else {}
+        for name, is_carried in names.items():
+            counts[name, is_carried] = [item.selected_counts.get(name, 0) for item in self._files]
         return [
             ExclusionCount(
-                column=column.name,
-                exclusion=name,
-                is_carried=is_carried,
-                record_counts=tuple(item.selected_counts.get(name, 0) for item in self._files),
+                column=column.name, exclusion=name, is_carried=is_carried, record_counts=(*items,)
             )
-            for name, is_carried in names.items()
+            for (name, is_carried), items in counts.items()
         ]
 
     def check_keys(self) -> StoredKeyColumn:
@@ -221,6 +225,7 @@ class _ColumnAccount:
             else stored.kind,
             type=stored.type or self._infer_type(),
             has_offsets=bool(total.counts.get("offset")),
+            has_large_float32=bool(total.counts.get("float32")),
             value_sample=thin_sample(
                 decode_rows(stored.value_sample + column.given_sample + total.selected_sample)
             ).tobytes(),

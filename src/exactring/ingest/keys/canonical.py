@@ -82,7 +82,11 @@ class ColumnKeys:
 
 
 def read_keys(
-    column: Column, kind: ColumnKind, key_type: KeyType | None = None, is_strict: bool = False
+    column: Column,
+    kind: ColumnKind,
+    key_type: KeyType | None = None,
+    is_strict: bool = False,
+    is_rebuild: bool = False,
 ) -> ColumnKeys:
     """Return the canonical keys. With is_strict, a cell that does not fit raises CellError."""
     cells, codes = _list_distinct_cells(column, is_strict)
@@ -94,7 +98,7 @@ def read_keys(
     if kind != "date" and has_text_type(cells.cells) and not is_plain:
         is_date = match_pattern(cells.cells, f"{_DATE_LIKE}|{_ORDINAL_DATE}")
         is_date = is_date | match_date_formats(named)
-    format_dates = partial(format_times, has_days=key_type == "day")
+    format_dates = partial(format_times, has_days=key_type == "day", is_rebuild=is_rebuild)
     times, is_invalid = convert_valid_cells(named, format_dates, is_date)
     is_invalid &= (kind == "date") & ~is_missing
     is_text = convert_to_mask(times.is_null()) if kind == "date" else None
@@ -123,6 +127,14 @@ def read_numbers(column: Column) -> pa.Array:
     """Return for each key of read_keys its exact number, also of the category $5 or a float32."""
     cells = clear_missing_values(_list_distinct_cells(column, is_strict=False)[0])
     return convert_valid_cells(cells, _format_numbers)[0]
+
+
+def restore_float32_numbers(keys: pa.Array) -> pa.Array:
+    """Return the result of read_numbers for each of keys that a float32 cell has, else null."""
+    texts = pc.if_else(match_pattern(keys, NUMBER_PATTERN), keys, None)
+    encoded = encode_keys(Column("", "", texts.cast(pa.float32())), "number")
+    is_float32 = pc.equal(encoded.texts.take(encoded.codes), keys)
+    return pc.if_else(is_float32, encoded.get_keys().take(encoded.codes), None)
 
 
 def read_unambiguous_times(column: Column, is_selected: Mask | None = None) -> pa.Array:

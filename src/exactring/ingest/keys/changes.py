@@ -1,8 +1,7 @@
 """Telling keys that have changed from records that are new or gone (journal/accounted-keys.md)."""
 
-import string
 from collections import Counter
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -13,12 +12,21 @@ from exactring.ingest.keys.digest_tables import decode_rows, find_rows
 from exactring.ingest.keys.evidence import (
     ColumnEvidence,
     ContainingKey,
+    LayoutEvidence,
     ShapeEvidence,
     thin_affixes,
+    thin_layouts,
 )
+from exactring.ingest.keys.layouts import LayoutComparison
 from exactring.ingest.keys.matching import VALUES, ColumnPlan
 from exactring.ingest.keys.profiling import has_few_affixes, list_known_entries
-from exactring.ingest.keys.shapes import OPAQUE_PATTERNS, SAMPLE_SIZE, decode_shape, thin_sample
+from exactring.ingest.keys.shapes import (
+    OPAQUE_PATTERNS,
+    SAMPLE_SIZE,
+    decode_shape,
+    estimate_key_count,
+    thin_sample,
+)
 
 _MAX_REGULAR_PATTERN_COUNT = 3
 _MIN_IDENTIFIER_COUNT = 20  # fewer distinct keys may be categories, among which a new one is usual
@@ -27,13 +35,14 @@ _MAX_STRAY_SHARE = 0.01  # the same, where they do not
 _MIN_SIGNIFICANT_COUNT = 5  # of keys
 _MAX_SNAPSHOT_LOSS = 0.1  # the share of the earlier keys that a full snapshot may lack
 _MAX_CHANCE = 0.002  # that all keys of a file are round
+_NEW_SHAPE = "of a shape that no earlier dataset had"
 
 
 class Change(NamedTuple):
     description: str  # of the keys
     examples: Sequence[str]
     file_index: int | None = None
-    may_be_new_series: bool = False  # earlier keys remain, and no new one contains an excluded one
+    may_be_new_series: bool = False  # if so, --allow-unmatched adds the keys to the profile
 
 
 def extend_profile(profile: KeyProfile, total: ColumnEvidence, is_snapshot: bool) -> KeyProfile:
@@ -43,6 +52,7 @@ def extend_profile(profile: KeyProfile, total: ColumnEvidence, is_snapshot: bool
     return KeyProfile(
         shapes=_extend_shapes(profile.shapes, total.shapes),
         text_shapes=_extend_shapes(profile.text_shapes, total.text_shapes),
+        layouts=tuple(map(_extend_layouts, profile.layouts, total.layouts)),
         affixes=thin_affixes(profile.affixes + total.affixes),
         sample=sample,
         current_sample=current,
@@ -84,9 +94,17 @@ class KeyComparison:
         )
         numbers = decode_rows(profile.sample)[:, 0]
         # If so, as with A7 beside B7, equal digits do not make two keys alike.
-        self._has_shared_numbers = 4 * (numbers[1:] == numbers[:-1]).sum() > len(numbers)
+        self._shared_number_count = int((numbers[1:] == numbers[:-1]).sum())
+        self._has_shared_numbers = 4 * self._shared_number_count > len(numbers)
         # If so, the keys are numbers with affixes. Otherwise their text shapes are compared.
         self._is_regular = _has_regular_patterns(profile)
+        counters = self._counters if self._is_regular and has_few_affixes(profile) else {}
+        self._layouts = layouts = LayoutComparison(profile, total, counters, current)
+        self._compares_layouts = layouts.is_applicable and not (
+            column.kind == "date" or self._are_categories(layouts.new_key_count)
+        )
+        # The layouts of free text have no length, so its text shapes are compared too.
+        self._compares_shapes = not (self._compares_layouts and layouts.has_lengths)
 
     def has_earlier_keys(self, evidence: ColumnEvidence) -> bool:
         return bool(evidence.found_indices & self._earlier or evidence.carried_rows)
@@ -131,13 +149,15 @@ class KeyComparison:
             return Change("that are other spellings of excluded ones", keys)
         if self._column.kind == "number" and any("." in pattern for pattern in self._patterns):
             return None  # amounts have no shape, and their canonical form is exact
-        return (
+        if change := self._find_rounding() or self._find_truncation():
+            return change
+        change = (
             self._find_contained_value()
             or self._find_respelled_sample()
-            or self._find_rounding()
-            or self._find_truncation()
-            or min(self._list_shape_changes(), key=lambda x: x.may_be_new_series, default=None)
+            or next(self._list_shape_changes(), None)
+            or self._find_unexplained_layout()
         )
+        return change and change._replace(may_be_new_series=self._may_have_new_series())
 
     def find_inexact_keys(self, is_feature: bool) -> Change | None:
         """One in ten exact integers ends in 0, and so has fewer digits as a float too."""
@@ -158,6 +178,20 @@ class KeyComparison:
                 )
                 return Change(description, item.examples["inexact"], index)
         return None
+
+    def _may_have_new_series(self) -> bool:
+        """Otherwise the input is as large as a snapshot, and all its keys have changed."""
+        row_count = self._total.counts.get("present", 0)
+        is_increment = 2 * row_count <= estimate_key_count(self._profile.current_sample)
+        is_renamed = 2 * len(self._lost & self._total.renamed_indices) > len(self._current)
+        return not is_renamed and (is_increment or self._layouts.has_usual_keys)
+
+    def _find_unexplained_layout(self) -> Change | None:
+        if not self._compares_layouts:
+            return None
+        missed = Counter(self._column.stored.selected_counts) - Counter(self._total.selected_counts)
+        keys = self._layouts.list_unexplained_keys(max(missed.total(), 1) * self._is_unaccounted)
+        return Change(_NEW_SHAPE, keys) if keys else None
 
     def _has_fewer_records(self, evidence: ColumnEvidence) -> bool:
         """Return whether the values select fewer records, and under half their share of a file."""
@@ -194,7 +228,11 @@ class KeyComparison:
         return item.has_whole_value or is_replaced or is_copied or not item.is_consecutive
 
     def _find_respelled_sample(self) -> Change | None:
-        resembled = () if self._has_shared_numbers else self._lost & self._total.resembled_indices
+        resembled = self._lost & self._total.resembled_indices
+        if self._has_shared_numbers:
+            return None
+        if self._shared_number_count >= _MIN_SIGNIFICANT_COUNT:  # an earlier series reuses numbers
+            resembled &= self._total.renamed_indices
         if self._is_unaccounted and 2 * len(resembled) > len(self._lost):
             description = "with the digits of earlier keys that are gone"
             return Change(description, self._total.examples["resembling"])
@@ -240,47 +278,25 @@ class KeyComparison:
         for code, item in shapes.items() if self._column.kind != "date" else ():
             pattern, size = decode_shape(code)
             is_shorter = pattern == usual.pattern and min(earlier) <= size < usual.size
+            is_shorter &= self._compares_shapes or earlier.get(size, 0) > 1  # else a new layout
             if is_shorter and item.row_count > 2 * growth * earlier.get(size, 0) + margin:
                 return Change("that are short far more often than before", [item.example])
         return None
 
-    def _list_shape_changes(self) -> Iterable[Change]:
+    def _list_shape_changes(self) -> Iterator[Change]:
         for index, evidence in enumerate(self._files):
             shapes = self._list_new_shapes(evidence)
-            series = {code: item for code, item in shapes.items() if self._is_series(code, item)}
-            others = {code: item for code, item in shapes.items() if code not in series}
-            if (others and self._are_changed(evidence, others)) or self._replaces_keys(series):
-                is_opaque = any(decode_shape(code)[0] in OPAQUE_PATTERNS for code in shapes)
-                yield Change(
-                    "of a shape that no earlier dataset had",
-                    [item.example for item in (others | series).values()],
-                    index,
-                    not is_opaque and self.has_earlier_keys(self._total),
-                )
+            if not self._compares_shapes:  # a missing key has the shape 0, and no layout
+                shapes = {code: item for code, item in shapes.items() if code == 0}
+            if shapes and self._are_changed(evidence, shapes):
+                yield Change(_NEW_SHAPE, [item.example for item in shapes.values()], index)
 
-    def _is_series(self, code: int, item: ShapeEvidence) -> bool:
-        """Return whether these keys are numbers with a new affix, which _is_changed has checked."""
-        pattern = decode_shape(code)[0]
-        return (
-            self._is_regular
-            and self._column.kind != "date"
-            and has_few_affixes(self._profile)
-            and not item.is_known
-            and pattern not in ("9", *OPAQUE_PATTERNS)
-            and (pattern.startswith("A9") or self._has_all_digits(item))
+    def _are_categories(self, new_key_count: int) -> bool:
+        """Return whether new_key_count keys of a new shape may be further categories."""
+        has_few_keys = self._key_count < min(SAMPLE_SIZE, self._profile.max_row_count / 5)
+        return not self._has_identifiers or (
+            has_few_keys and new_key_count < _MIN_SIGNIFICANT_COUNT
         )
-
-    def _has_all_digits(self, item: ShapeEvidence) -> bool:
-        digit_count = sum(map(item.example.count, string.digits))  # with its padding
-        return digit_count >= min(counter.min_size for counter in self._counters.values())
-
-    def _replaces_keys(self, series: dict[int, ShapeEvidence]) -> bool:
-        """A series with fewer digits, like XX07, may also be a masked part of the earlier keys."""
-        if not (series and self._is_unaccounted):
-            return False
-        share = _count_rows(series) / _count_rows(self._total.shapes)
-        is_doubtful = share > 0.5 or not all(map(self._has_all_digits, series.values()))
-        return is_doubtful and 2 * self.lost_share > share
 
     def _are_changed(self, evidence: ColumnEvidence, shapes: dict[int, ShapeEvidence]) -> bool:
         """shapes are the new ones of the file with evidence."""
@@ -288,9 +304,8 @@ class KeyComparison:
         share = row_count / _count_rows(evidence.shapes)
         if self._column.kind == "date":  # instants have become days
             return share == 1 and not evidence.counts["time"]
-        are_categories = self._key_count < min(SAMPLE_SIZE, self._profile.max_row_count / 5)
-        are_categories &= sum(item.key_count for item in shapes.values()) < _MIN_SIGNIFICANT_COUNT
-        if are_categories or not self._has_identifiers:  # an excluded one may have been renamed
+        if self._are_categories(sum(item.key_count for item in shapes.values())):
+            # An excluded one may have been renamed.
             is_replaced = self._is_unaccounted and self.lost_share > 0 and share > _MAX_CHANCE_SHARE
             return is_replaced or (not self._is_regular and self._has_fewer_records(evidence))
         earlier = self._get_earlier_shapes()
@@ -356,6 +371,13 @@ def _extend_shapes(
             max(item.max_row_count, other.max_row_count),
         )
     return tuple(sorted(merged.values()))
+
+
+def _extend_layouts(
+    earlier: Sequence[tuple[int, int]], layouts: dict[int, LayoutEvidence]
+) -> tuple[tuple[int, int], ...]:
+    counts = Counter(dict(earlier)) | Counter({x: item.row_count for x, item in layouts.items()})
+    return tuple(thin_layouts(counts).items())
 
 
 def _count_rows(shapes: dict[int, ShapeEvidence]) -> int:

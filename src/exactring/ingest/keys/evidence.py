@@ -15,13 +15,15 @@ from exactring.ingest.keys.shapes import thin_sample
 from exactring.job.arrays import Int64Array
 
 MAX_AFFIX_COUNT = 64  # one more shows that the keys are free text
+MAX_LAYOUT_COUNT = 256  # likewise
 _Key = TypeVar("_Key")
 _Value = TypeVar("_Value")
 
 # Of the included rows: those with a key, and those whose key is no integer, is a padded one or a
-# non-ISO date, has a time or another day in UTC, is round, or is a large float, or an inexact one.
+# non-ISO date, has a time or another day in UTC, is round, or is a large float, or an inexact one,
+# or a float32 whose shortest digits are another integer than its value.
 CountName = Literal[
-    "present", "text", "padded", "date", "time", "offset", "round", "float", "inexact"
+    "present", "text", "padded", "date", "time", "offset", "round", "float", "inexact", "float32"
 ]
 # Selected variants; included keys that have the digits of a known one, are excluded, or as above.
 ExampleName = Literal["variant", "resembling", "returned", "round", "inexact"]
@@ -44,6 +46,29 @@ class ShapeEvidence(NamedTuple):
         )
 
 
+class LayoutEvidence(NamedTuple):
+    """The included keys of one layout."""
+
+    row_count: int
+    key_count: int  # the most distinct ones of one chunk
+    example: str
+    shape: int  # of example
+    min_number: int  # -1 if a key has too many digits
+    max_number: int
+    has_known_affix: bool
+    found_indices: frozenset[int]  # the known entries among them
+
+    def merge_with(self, other: "LayoutEvidence") -> "LayoutEvidence":
+        return self._replace(
+            row_count=self.row_count + other.row_count,
+            key_count=max(self.key_count, other.key_count),
+            min_number=min(self.min_number, other.min_number),
+            max_number=max(self.max_number, other.max_number),
+            has_known_affix=self.has_known_affix or other.has_known_affix,
+            found_indices=self.found_indices | other.found_indices,
+        )
+
+
 class ContainingKey(NamedTuple):
     """An included key with a new affix or more digits, which has an excluded value's number."""
 
@@ -61,6 +86,7 @@ class ColumnEvidence(msgspec.Struct, kw_only=True):
     flags: tuple[str, ...] | None = ()  # the distinct keys, or None if one is no flag
     # What the exclusions select. See KeyMatches.
     selected_counts: dict[str, int] = {}
+    carried_count: int = 0  # of the rows that a carried value selects
     carried_rows: tuple[np.ndarray, ...] = ()
     given_rows: tuple[np.ndarray, ...] = ()
     variant_rows: tuple[np.ndarray, ...] = ()
@@ -71,6 +97,7 @@ class ColumnEvidence(msgspec.Struct, kw_only=True):
     # The included keys.
     shapes: dict[int, ShapeEvidence] = {}
     text_shapes: dict[int, ShapeEvidence] = {}
+    layouts: tuple[dict[int, LayoutEvidence], ...] = ({}, {}, {})  # by level and code
     affixes: tuple[int, ...] = ()
     sample: bytes = b""
     # The known entries that a key is, and whose digits another key has, or one with a new affix.
@@ -116,6 +143,7 @@ def merge_columns(parts: Sequence[ColumnEvidence]) -> ColumnEvidence:
         examples=_merge_mappings((part.examples for part in parts), _merge_examples),
         flags=(*sorted({*join_tuples(lambda part: part.flags or ())}),) if are_flags else None,
         selected_counts=_merge_mappings((part.selected_counts for part in parts), operator.add),
+        carried_count=sum(part.carried_count for part in parts),
         carried_rows=join_tuples(lambda part: part.carried_rows),
         given_rows=join_tuples(lambda part: part.given_rows),
         variant_rows=join_tuples(lambda part: part.variant_rows),
@@ -125,6 +153,10 @@ def merge_columns(parts: Sequence[ColumnEvidence]) -> ColumnEvidence:
         retained_index=min(retained, default=None),
         shapes=_merge_mappings((part.shapes for part in parts), ShapeEvidence.merge_with),
         text_shapes=_merge_mappings((part.text_shapes for part in parts), ShapeEvidence.merge_with),
+        layouts=tuple(
+            thin_layouts(_merge_mappings(items, LayoutEvidence.merge_with))
+            for items in zip(ColumnEvidence().layouts, *(x.layouts for x in parts), strict=True)
+        ),
         affixes=thin_affixes(join_tuples(lambda part: part.affixes)),
         sample=thin_sample(*(decode_rows(part.sample) for part in parts)).tobytes(),
         found_indices=frozenset(join_tuples(lambda part: part.found_indices)),
@@ -136,6 +168,10 @@ def merge_columns(parts: Sequence[ColumnEvidence]) -> ColumnEvidence:
 
 def thin_affixes(affixes: Iterable[int]) -> tuple[int, ...]:
     return tuple(sorted({*affixes})[: MAX_AFFIX_COUNT + 1])
+
+
+def thin_layouts(layouts: dict[int, _Value]) -> dict[int, _Value]:
+    return {code: layouts[code] for code in sorted(layouts)[: MAX_LAYOUT_COUNT + 1]}
 
 
 def _merge_examples(earlier: tuple[str, ...], later: tuple[str, ...]) -> tuple[str, ...]:

@@ -40,6 +40,10 @@ from exactring.job.arrays import Int64Array
 ISO_DATE = r"^(?:[1-9]\d{3}|000[1-9])-\d\d-\d\d(?:[ T].+)?$"
 _NUMERIC_DATE = r"^(?:\d{4}[-./]\d\d[-./]\d\d|\d\d?[-./]\d\d?[-./]\d{4})(?:$|[ T])"
 _BLOCK_VALUE_COUNT = 1 << 18
+_WHITESPACE = (
+    "\t\n\v\f\r\x1c\x1d\x1e\x1f \x85\xa0\u1680\u2000\u2001\u2002\u2003\u2004\u2005\u2006\u2007"
+    "\u2008\u2009\u200a\u2028\u2029\u202f\u205f\u3000"
+)
 
 
 class KeyForms(NamedTuple):
@@ -64,7 +68,7 @@ class ValueReading(NamedTuple):
         )
         if is_iso:
             rules = msgspec.structs.replace(rules, date_format=None, other_date_formats=())
-        cells = remove_text_guards(pc.utf8_trim_whitespace(build_text_array(texts)))
+        cells = remove_text_guards(pc.utf8_trim(build_text_array(texts), _WHITESPACE))
         cells = remove_offsets(cells) if self.has_days else cells
         return Column(self.name, self.name, cells, rules, self.notation, lambda _: "exclusion")
 

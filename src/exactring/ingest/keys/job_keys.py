@@ -4,6 +4,7 @@ Only what the dataset hash covers decides which records they select. The other f
 cause a refusal, and decide what is reported.
 """
 
+import dataclasses
 import itertools
 import logging
 import re
@@ -27,7 +28,7 @@ from exactring.datasets.stored_notation import copy_date_rules
 from exactring.datasets.stored_schema import read_schema
 from exactring.engines.engine import LocalEngine
 from exactring.errors import InputError, MismatchError
-from exactring.ingest.keys.canonical import parse_key_lines
+from exactring.ingest.keys.canonical import parse_key_lines, restore_float32_numbers
 from exactring.ingest.keys.digest_tables import (
     DigestTable,
     find_rows,
@@ -62,6 +63,10 @@ _KINDS: dict[KeyType, ColumnKind] = {
     "day": "date",
     "instant": "date",
 }
+_AMBIGUOUS_FLOAT32 = (
+    "the shortest digits of a float32 of which the exclusion selects only the exact value; write "
+    "those digits in the job, or pass the exclusion to `prepare`"
+)
 
 _logger = logging.getLogger(__name__)
 
@@ -96,6 +101,9 @@ def select_job_records(directory: Path, column_filter: ColumnFilter) -> JobSelec
     date_rules = read_schema(directory).date_rules or ValueRules()
     column = replace(
         _plan_column(manifest, name, items),
+        stored=StoredKeyColumn(
+            name=name, has_large_float32=stored.get_column(name).has_large_float32
+        ),
         distinct=DigestTable(content=collect_rows(stored.items, name, "distinct").tobytes()),
         has_given_dates=given.has_dates(),
     )
@@ -267,6 +275,11 @@ def _match_part(
         )
         for is_refused, problem in matches.problems:
             cells.refuse_rows(is_refused[keys.codes], problem)
+        if column.stored.has_large_float32:
+            exact = dataclasses.replace(keys, numbers=restore_float32_numbers(keys.keys))
+            is_ambiguous = unite_masks(keys, match_keys(column, exact).selected)
+            is_ambiguous &= ~unite_masks(keys, matches.selected)
+            cells.refuse_rows(is_ambiguous[keys.codes], _AMBIGUOUS_FLOAT32)
         is_selected = (unite_masks(keys, matches.selected) & ~matches.is_variant)[keys.codes]
         if excluded is not None:
             is_selected &= ~excluded.build_mask(first_index, first_index + len(lines))

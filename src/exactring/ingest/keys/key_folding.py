@@ -3,6 +3,7 @@
 Stored digests depend on it, so docs/reference/data-formats.md specifies it.
 """
 
+import functools
 import sys
 
 import numpy as np
@@ -11,6 +12,7 @@ import pyarrow.compute as pc
 
 from exactring.ingest.sources.lines import get_text_buffers
 from exactring.ingest.values.key_shapes import may_have_marks
+from exactring.ingest.values.unicode_forms import build_upper_case_table
 from exactring.job.arrays import Bytes, Int64Array
 from exactring.kernels.jit import compile_kernel, inline_kernel
 
@@ -80,6 +82,23 @@ def _fold_texts(
         new_offsets[row + 1] = size
 
 
+@functools.cache
+def _build_upper_code_points() -> np.ndarray:
+    code_points, table = np.arange(sys.maxunicode + 1, dtype="<u4"), build_upper_case_table()
+    code_points[[*map(ord, table)]] = [*map(ord, table.values())]
+    return code_points
+
+
+def _convert_to_upper_case(offsets: Int64Array, content: Bytes) -> tuple[Int64Array, Bytes]:
+    """Unlike pc.utf8_upper, this does not depend on the Unicode version of PyArrow."""
+    content = content[offsets[0] : offsets[-1]]
+    code_points = np.frombuffer(content.tobytes().decode().encode("utf-32-le"), "<u4")
+    text = _build_upper_code_points()[code_points].tobytes().decode("utf-32-le")
+    upper = np.frombuffer(text.encode(), np.uint8)
+    starts, upper_starts = (np.flatnonzero(x & 0xC0 != 0x80) for x in (content, upper))
+    return np.append(upper_starts, len(upper))[np.searchsorted(starts, offsets - offsets[0])], upper
+
+
 def fold_keys(keys: pa.Array, min_segmented_bytes: int = _MIN_SEGMENTED_BYTES) -> pa.Array:
     """Return keys without case, padding zeros, separators and a spreadsheet's text guard.
 
@@ -88,7 +107,7 @@ def fold_keys(keys: pa.Array, min_segmented_bytes: int = _MIN_SEGMENTED_BYTES) -
     """
     offsets, content = get_text_buffers(keys)
     if content[offsets[0] : offsets[-1]].max(initial=0) > 127:
-        offsets, content = get_text_buffers(pc.utf8_upper(keys))
+        offsets, content = _convert_to_upper_case(offsets, content)
     new_offsets = np.zeros(len(offsets), np.int64)
     folded = np.empty(offsets[-1] - offsets[0], np.uint8)
     _fold_texts(offsets, content, new_offsets, folded, min_segmented_bytes)

@@ -83,6 +83,7 @@ class KeyMatches(NamedTuple):
     selected: dict[str, Mask]  # by the name of the exclusion
     is_variant: Mask  # no exclusion has the selected key as it is written
     is_distinct: Mask  # a variant that is another key
+    has_carried_value: Mask
     carried_rows: Int64Array  # of that table, one for each key that it selects
     given_rows: Int64Array  # as in Variants, of the keys that are no variants
     variants: Variants  # including those of ColumnPlan.new_distinct
@@ -164,7 +165,7 @@ def _match_in_utc(column: ColumnPlan, keys: ColumnKeys) -> KeyMatches:
                 UNREADABLE_DATE,
             )
         )
-    is_exact, is_decided, is_distinct = np.zeros((3, len(keys.keys)), np.bool_)
+    is_exact, is_decided, is_distinct, has_carried_value = np.zeros((4, len(keys.keys)), np.bool_)
     for part in candidates:
         is_exact[part.key_indices[part.is_exact]] = True
     selected = {part.name: np.zeros_like(is_exact) for part in candidates}
@@ -189,6 +190,7 @@ def _match_in_utc(column: ColumnPlan, keys: ColumnKeys) -> KeyMatches:
             continue
         is_decided[indices[~is_kept]] = True
         if part.name == VALUES:
+            has_carried_value[indices[~is_kept]] = True
             carried_rows = rows[~is_kept][np.unique(indices[~is_kept], return_index=True)[1]]
     is_variant = unite_masks(keys, selected) & ~is_exact
     selected |= {MISSING: keys.is_missing} if column.excludes_missing else {}
@@ -205,6 +207,7 @@ def _match_in_utc(column: ColumnPlan, keys: ColumnKeys) -> KeyMatches:
         selected,
         is_variant,
         is_distinct,
+        has_carried_value,
         carried_rows,
         np.unique(np.concatenate(given_rows)),
         Variants(*np.hstack(variants)),

@@ -1,6 +1,7 @@
 """The evidence of one chunk: its keys' shapes and sample, compared with those of earlier weeks."""
 
 import functools
+import itertools
 
 import numpy as np
 import pyarrow as pa
@@ -8,12 +9,15 @@ import pyarrow.compute as pc
 
 from exactring.datasets.stored_keys import ROW_BYTES, KeyProfile
 from exactring.ingest.keys.canonical import ColumnKeys
+from exactring.ingest.keys.counters import remove_sentinels
 from exactring.ingest.keys.digest_tables import Rows, decode_rows, find_rows, sort_rows
 from exactring.ingest.keys.evidence import (
     MAX_AFFIX_COUNT,
+    MAX_LAYOUT_COUNT,
     ColumnEvidence,
     ContainingKey,
     CountName,
+    LayoutEvidence,
     ShapeEvidence,
 )
 from exactring.ingest.keys.forms import ISO_DATE
@@ -24,8 +28,8 @@ from exactring.ingest.keys.shapes import (
     decode_shape,
     describe_forms,
     describe_keys,
+    describe_written_keys,
     find_containing_keys,
-    list_text_shapes,
     thin_sample,
 )
 from exactring.ingest.keys.times import DAY_LENGTH
@@ -37,6 +41,7 @@ _FLAG_WORDS = frozenset({*"01tfyn", "true", "false", "yes", "no"})
 _MIN_IDENTIFYING_DIGIT_COUNT = 9  # in free text, fewer digits recur by chance
 _ADJACENT_OFFSETS = np.arange(1, 6)
 _MAX_PREFIX_LENGTH = 32
+_MAX_NUMBER_DIGIT_COUNT = 18  # of an int64
 
 
 @functools.lru_cache(maxsize=64)
@@ -86,14 +91,20 @@ def profile_keys(
     has_digits = find_rows(known, described.entries, np.uint64(0))[1] & keys.is_present
     is_known = np.zeros_like(has_digits)
     rows, is_known[has_digits] = find_rows(known, described.entries[has_digits])
+    (text_shapes, layouts), entry_indices = describe_written_keys(keys), np.full(len(is_known), -1)
+    entry_indices[is_known] = rows[is_known[has_digits]]
+    count_layouts = functools.partial(
+        _count_layouts, keys, described, row_counts * is_included, has_known_affix, entry_indices
+    )
     evidence = ColumnEvidence(
         counts={name: int(row_counts @ (mask & is_included)) for name, mask in masks.items()},
         examples={"round": list_examples(keys, described.is_round & is_included)},
         flags=_list_flags(keys),
         shapes=_count_shapes(keys, described, row_counts, has_known_affix),
         text_shapes=_count_shapes(
-            keys, described._replace(shapes=list_text_shapes(keys)), row_counts, is_known
+            keys, described._replace(shapes=text_shapes), row_counts, is_known
         ),
+        layouts=tuple(map(count_layouts, layouts)),
         affixes=tuple(affixes[: MAX_AFFIX_COUNT + 1].tolist()),
         sample=thin_sample(described.entries[is_included]).tobytes(),
     )
@@ -150,6 +161,36 @@ def _count_shapes(
     return dict(zip(encoded.dictionary.to_pylist(), map(ShapeEvidence, *fields), strict=True))
 
 
+def _count_layouts(
+    keys: ColumnKeys,
+    described: KeyDescriptions,
+    row_counts: Int64Array,
+    has_known_affix: Mask,
+    entry_indices: Int64Array,
+    codes: Int64Array,
+) -> dict[int, LayoutEvidence]:
+    """codes has the layout of each key, and entry_indices its known entry or -1."""
+    indices = np.flatnonzero(row_counts)
+    indices = indices[np.argsort(codes[indices], kind="stable")]
+    bounds = np.flatnonzero(np.diff(codes[indices], prepend=-1, append=-1))
+    numbers = np.where(described.digit_counts > _MAX_NUMBER_DIGIT_COUNT, -1, described.numbers)
+    layouts = {}
+    for start, stop in itertools.pairwise(bounds[: MAX_LAYOUT_COUNT + 2]):
+        group, first = indices[start:stop], indices[start]
+        found, group_numbers = entry_indices[group], numbers[group]
+        layouts[int(codes[first])] = LayoutEvidence(
+            int(row_counts[group].sum()),
+            len(group),
+            keys.keys[first].as_py(),
+            int(described.shapes[first]),
+            int(group_numbers.min()),
+            int(group_numbers.max()),
+            bool(has_known_affix[group].any()),
+            frozenset(found[found >= 0].tolist()),
+        )
+    return layouts
+
+
 def _list_containing_keys(
     column: ColumnPlan,
     keys: ColumnKeys,
@@ -166,7 +207,7 @@ def _list_containing_keys(
         longest = {}
     else:
         is_new = has_new_affix
-        longest = {item.pattern: item for item in profile.shapes if "9" in item.pattern}
+        longest = {x.pattern: x for x in remove_sentinels(profile.shapes) if "9" in x.pattern}
     found: list[tuple[int, int]] = []
     for shape in pc.unique(described.shapes[is_included]).to_pylist() if len(values) > 0 else ():
         pattern, size = decode_shape(shape)

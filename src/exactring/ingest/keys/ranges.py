@@ -30,6 +30,7 @@ from exactring.ingest.values.dates import has_date_format, is_period_format, lis
 from exactring.ingest.values.notation import AFFIX, build_ambiguous_pattern
 from exactring.ingest.values.numbers import match_pattern, refuse_ambiguous_marks
 from exactring.ingest.values.text import build_text_array
+from exactring.ingest.values.unicode_forms import build_upper_case_table
 
 _MONTH_OR_QUARTER = r"(?:19|20)\d\d(?:-0[1-9]|-1[0-2]|-?Q[1-4])"
 # A fiscal year sorts as text, and no date has 00 or over 31 in the middle, as a sort code may.
@@ -157,7 +158,11 @@ def has_own_spelling(item: StoredExclusion, keys: pa.Array) -> bool:
 
 
 def _format_layouts(keys: pa.Array) -> pa.Array:
-    for pattern, symbol in (r"\p{Ll}+", "a"), (r"\p{Lu}+", "A"), (r"[1-9]\d*", "9"):
+    lower, upper = "a-z", "A-Z"
+    if pc.string_is_ascii(keys).false_count:
+        table = build_upper_case_table()
+        lower, upper = "".join(table), "".join(table.values())
+    for pattern, symbol in (f"[{lower}]+", "a"), (f"[{upper}]+", "A"), (r"[1-9]\d*", "9"):
         keys = pc.replace_substring_regex(keys, pattern, symbol)
     return keys
 

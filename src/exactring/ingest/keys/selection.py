@@ -17,7 +17,7 @@ from exactring.ingest.keys.profiling import list_examples, profile_keys
 from exactring.ingest.keys.ranges import get_range_kind
 from exactring.ingest.keys.shapes import match_float_cells
 from exactring.ingest.plan.read_plan import PlannedNotation
-from exactring.ingest.sources.chunk import Chunk, Column, Mask, convert_to_numpy
+from exactring.ingest.sources.chunk import Chunk, Column, Mask, convert_to_mask, convert_to_numpy
 from exactring.ingest.values.notation import FixedNotation, NumberFormat
 from exactring.ingest.values.numbers import match_pattern
 from exactring.numerics.sampling.ranges import convert_ranges_to_mask, merge_ranges
@@ -49,7 +49,8 @@ def select_rows(
 
     In a rebuild, is_included replaces the result of the exclusions.
     """
-    columns = [_match_column(column, rules, chunk) for column in key_plan.columns]
+    is_rebuild = is_included is not None
+    columns = [_match_column(column, rules, chunk, is_rebuild) for column in key_plan.columns]
     if is_included is None:
         selections = [_match_indices(key_plan, chunk), *(item.match_rows() for item in columns)]
         match_counts = np.sum(selections, axis=0)
@@ -80,11 +81,13 @@ def _match_indices(key_plan: KeyPlan, chunk: Chunk) -> Mask:
     )
 
 
-def _match_column(plan: ColumnPlan, rules: ValueRules, chunk: Chunk) -> _MatchedColumn:
+def _match_column(
+    plan: ColumnPlan, rules: ValueRules, chunk: Chunk, is_rebuild: bool = False
+) -> _MatchedColumn:
     assert isinstance(chunk.notation, PlannedNotation)
     notation = chunk.notation.get_selection_notation()
     cells = replace(chunk, notation=notation.copy_without_history()).get_column(plan.name, rules)
-    keys = read_keys(cells, plan.kind, plan.stored.type)
+    keys = read_keys(cells, plan.kind, plan.stored.type, is_rebuild=is_rebuild)
     has_numeric_range = any(get_range_kind(item) == "number" for item in plan.ranges)
     if cells.cells.type == pa.float32() or (plan.kind == "text" and has_numeric_range):
         keys = replace(keys, numbers=read_numbers(cells))
@@ -111,7 +114,7 @@ def _refuse_cells(column: _MatchedColumn, is_checked: Mask) -> None:
 
 
 def _gather_evidence(column: _MatchedColumn, is_included: Mask, first_index: int) -> ColumnEvidence:
-    plan, _, keys, matches = column
+    plan, cells, keys, matches = column
     row_counts = included_counts = np.bincount(keys.codes, minlength=len(keys.keys))
     if not is_included.all():
         included_counts = np.bincount(keys.codes[is_included], minlength=len(keys.keys))
@@ -121,6 +124,10 @@ def _gather_evidence(column: _MatchedColumn, is_included: Mask, first_index: int
     evidence.selected_counts = {
         name: int(row_counts @ mask) for name, mask in matches.selected.items()
     }
+    evidence.carried_count = int(row_counts @ matches.has_carried_value)
+    if cells.cells.type == pa.float32():
+        has_two_numbers = convert_to_mask(pc.not_equal(keys.keys, keys.numbers))
+        evidence.counts["float32"] = int(included_counts @ has_two_numbers)
     evidence.misordered_ranges = matches.misordered_ranges
     evidence.examples["variant"] = list_examples(keys, matches.is_variant)
     evidence.carried_rows = (matches.carried_rows,) * (len(matches.carried_rows) > 0)

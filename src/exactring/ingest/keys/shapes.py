@@ -8,7 +8,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from exactring.ingest.keys.canonical import ColumnKeys
-from exactring.ingest.keys.digest_tables import NO_ROWS, Rows, sort_rows
+from exactring.ingest.keys.digest_tables import NO_ROWS, Rows, decode_rows, sort_rows
 from exactring.ingest.sources.arrow_types import has_text_type
 from exactring.ingest.sources.chunk import Mask, convert_to_numpy
 from exactring.ingest.sources.lines import get_text_buffers
@@ -21,6 +21,10 @@ _MAX_RUN_COUNT = 4
 _ZERO, _NINE, _LETTER, _LAST_LETTER = b"09AZ"
 _IS_SEPARATOR = np.isin(np.arange(256), list(b" -_,./{}"))
 _IS_PUNCTUATION = np.isin(np.arange(256), list(string.punctuation.encode())) & ~_IS_SEPARATOR
+_SYMBOLS = np.arange(256, dtype=np.uint8)
+_SYMBOLS[[*string.ascii_letters.encode(), *range(128, 256)]] = _LETTER
+_SYMBOLS[_ZERO:_NINE], _SYMBOLS[: ord(" ")] = _NINE, 0
+_SYMBOL_INDICES = np.unique(_SYMBOLS, return_inverse=True)[1]
 _TEXTS = "Array(int64, 1, 'C', readonly=True), Array(uint8, 1, 'C', readonly=True)"
 _EXPONENT_FORM = r"^\s*[-+]?\d(?:[.,](?P<fraction>\d+)[eE]\+?|[eE]\+)(?P<exponent>\d{1,2})\s*$"
 
@@ -103,22 +107,37 @@ def describe_forms(forms: pa.Array) -> KeyDescriptions:
     )
 
 
-@compile_kernel(f"void({_TEXTS}, int64[::1])")
-def _measure_texts(offsets: Int64Array, content: Bytes, shapes: Int64Array) -> None:
+@compile_kernel(f"void({_TEXTS}, int64[:, ::1])")
+def _measure_texts(offsets: Int64Array, content: Bytes, fields: Int64Array) -> None:
+    factor = np.uint64(0x100000001B3)
     for row in range(len(offsets) - 1):
-        pattern, size = _LETTER, 0
+        pattern, size, run_count, last_symbol = _LETTER, 0, 0, 0
+        frame, layout, alphabet = factor, factor, np.uint64(0)
         for index in range(offsets[row], offsets[row + 1]):
             size += not _IS_SEPARATOR[content[index]]
             if _IS_PUNCTUATION[content[index]] and pattern == _LETTER:
                 pattern = int(content[index])
-        shapes[row] = size << 32 | pattern
+            symbol = int(_SYMBOLS[content[index]])
+            layout = (layout ^ np.uint64(symbol)) * factor
+            frame = (frame ^ np.uint64(_LETTER if symbol == _NINE else symbol)) * factor
+            alphabet |= np.uint64(1) << np.uint64(_SYMBOL_INDICES[symbol])
+            run_count, last_symbol = run_count + (symbol != last_symbol), symbol
+        layout = frame if run_count > 2 * _MAX_RUN_COUNT else layout
+        fields[0, row] = size << 32 | pattern
+        fields[1, row] = _mix_bits(layout) >> np.uint64(32)
+        fields[2, row] = _mix_bits(frame) >> np.uint64(32)
+        fields[3, row] = _mix_bits(alphabet) >> np.uint64(32)
 
 
-def list_text_shapes(keys: ColumnKeys) -> Int64Array:
-    """Return the shape of each key as it is written: all random codes of one length share it."""
-    shapes = np.empty(len(keys.keys), np.int64)
-    _measure_texts(*get_text_buffers(keys.keys.fill_null("")), shapes)
-    return shapes
+def describe_written_keys(keys: ColumnKeys) -> tuple[Int64Array, Int64Array]:
+    """Return each key's text shape, and the hashes of its layout at three levels.
+
+    For LN-0012, level 0 is AA-9999, level 1 is the frame AA-AAAA, and level 2 the set {A, -, 9}.
+    If letters and digits alternate as in a hash, level 0 is the frame too.
+    """
+    fields = np.empty((4, len(keys.keys)), np.int64)
+    _measure_texts(*get_text_buffers(keys.keys.fill_null("")), fields)
+    return fields[0], fields[1:]
 
 
 def decode_shape(shape: int) -> tuple[str, int]:
@@ -176,6 +195,13 @@ def thin_sample(*parts: Rows) -> Rows:
         smallest = sort_rows(entries[entries[:, 0] <= np.partition(entries[:, 0], count)[count]])
         entries = smallest if len(smallest) >= SAMPLE_SIZE else entries
     return sort_rows(entries)[:SAMPLE_SIZE].copy()
+
+
+def estimate_key_count(sample: bytes) -> float:
+    """Return the number of distinct keys from which thin_sample gave sample, and at least 1."""
+    entries = decode_rows(sample)
+    share = (int(entries[-1, 0]) + 1) / 2**64 if len(entries) == SAMPLE_SIZE else 1
+    return max(len(entries), 1) / share
 
 
 def match_float_cells(cells: pa.Array) -> tuple[Mask, Mask]:

@@ -16,14 +16,20 @@ _OFFSET = r":\d\d[^-+]*(?P<sign>[-+])(?P<hours>\d\d):?(?P<minutes>\d\d)?\s*$"
 _POINT = pa.scalar(".", pa.large_string())
 
 
-def format_times(column: Column, has_days: bool = False) -> pa.Array:
+def format_times(column: Column, has_days: bool = False, is_rebuild: bool = False) -> pa.Array:
     """Return each cell's time in UTC. Raises CellError for a cell that is no date.
 
     With has_days, a local midnight is the start of its day in UTC, and another time does not fit.
+    With is_rebuild, `prepare` has checked that, perhaps with another time zone database. So a time
+    is the nearest local midnight, which no revision of an offset by under 12 hours changes.
     """
     seconds, fractions = parse_dates(column), parse_second_fractions(column)
     finite_seconds, offsets = np.nan_to_num(seconds, posinf=0, neginf=0), _parse_offsets(column)
-    if has_days:
+    if has_days and is_rebuild and _has_named_zone(column.cells):
+        days = np.round((finite_seconds + offsets) / SECONDS_PER_DAY)
+        is_utc_midnight = finite_seconds % SECONDS_PER_DAY == 0
+        finite_seconds = np.where(is_utc_midnight, finite_seconds, days * SECONDS_PER_DAY)
+    elif has_days:
         is_local_midnight = (finite_seconds + offsets) % SECONDS_PER_DAY == 0
         finite_seconds = finite_seconds + offsets * is_local_midnight
         has_time = (finite_seconds % SECONDS_PER_DAY != 0) | convert_to_mask(fractions.is_valid())
@@ -78,10 +84,14 @@ def remove_offsets(texts: pa.Array) -> pa.Array:
     return pc.replace_substring_regex(texts, r"(:\d\d(?:[.,]\d+)?) ?[-+]\d\d(?::?\d\d)?$", r"\1")
 
 
+def _has_named_zone(cells: pa.Array) -> bool:
+    return bool(pa.types.is_timestamp(cells.type) and cells.type.tz not in (None, "UTC"))
+
+
 def _parse_offsets(column: Column) -> FloatArray:
     """Return the seconds by which each cell's time zone is ahead of UTC."""
     cells = column.cells
-    if pa.types.is_timestamp(cells.type) and cells.type.tz not in (None, "UTC"):
+    if _has_named_zone(cells):
         try:
             local_seconds = convert_typed_dates(pc.local_timestamp(cells))
         except pa.ArrowInvalid as error:

@@ -11,9 +11,16 @@ from exactring.datasets.manifest import ColumnKind
 from exactring.ingest.sources.arrow_types import simplify_cells
 from exactring.ingest.values.text_guards import remove_text_guards
 
+# The category Sc of Unicode 14. \p{Sc} would depend on the Unicode version of PyArrow.
+CURRENCY_SIGN = (
+    r"[$\x{a2}-\x{a5}\x{58f}\x{60b}\x{7fe}\x{7ff}\x{9f2}\x{9f3}\x{9fb}\x{af1}\x{bf9}\x{e3f}\x{17db}"
+    r"\x{20a0}-\x{20c0}\x{a838}\x{fdfc}\x{fe69}\x{ff04}\x{ffe0}\x{ffe1}\x{ffe5}\x{ffe6}"
+    r"\x{11fdd}-\x{11fe0}\x{1e2ff}\x{1ecb0}]"
+)
 # Codes are listed, because most other words beside a number make it a category, like "36 months".
 CURRENCY = (
-    r"[A-Z]{0,2}\p{Sc}|USD|EUR|GBP|JPY|CHF|CAD|AUD|NZD|CNY|RMB|HKD|SGD|INR|KRW|SEK|NOK|DKK|PLN|CZK"
+    rf"[A-Z]{{0,2}}{CURRENCY_SIGN}"
+    r"|USD|EUR|GBP|JPY|CHF|CAD|AUD|NZD|CNY|RMB|HKD|SGD|INR|KRW|SEK|NOK|DKK|PLN|CZK"
     r"|HUF|RON|TRY|RUB|BRL|MXN|ZAR|AED|SAR|IDR|NGN|KES|(?:[Kk]r|Rs|Fr)\.?|Rp|zł|Kč|Ft|lei|円|元"
 )
 GROUP_SPACES = r" '\x{2019}\x{a0}\x{2009}\x{202f}"

@@ -17,6 +17,7 @@ from exactring.ingest.sources.chunk import Column, Mask, convert_to_mask, conver
 from exactring.ingest.values.notation import (
     ACCOUNTING_ZERO,
     CURRENCY,
+    CURRENCY_SIGN,
     GROUP_SPACES,
     LAKH_INTEGER,
     NumberFormat,
@@ -30,7 +31,8 @@ _SPACES = r"[\s\x{a0}\x{202f}]*"
 QUOTED_PATTERN = r'^"(.+)"$'  # after a space, the quotes of a CSV field are part of its cell
 # Removing these would change the value: 12€50 and 12K€.
 _MISPLACED_CURRENCY = (
-    rf"\d.*(?:{CURRENCY}).*\d|(?:(?:^|[^A-Z])(?:K|M[MND]?|BN)|\d{_SPACES}[BGT])\p{{Sc}}|[A-Z]€"
+    rf"\d.*(?:{CURRENCY}).*\d|(?:(?:^|[^A-Z])(?:K|M[MND]?|BN)|\d{_SPACES}[BGT]){CURRENCY_SIGN}"
+    r"|[A-Z]€"
 )
 _DECORATIONS = (
     (QUOTED_PATTERN, r"\1"),

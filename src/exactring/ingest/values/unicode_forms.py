@@ -10,6 +10,8 @@ import unicodedata
 from collections.abc import Callable
 from pathlib import Path
 
+_MAX_CASED_CODE_POINT = 0x1E943
+
 
 def normalize_text(text: str) -> str:
     """Return the normal form C."""
@@ -18,6 +20,17 @@ def normalize_text(text: str) -> str:
 
 def fold_case(text: str) -> str:
     return _convert_assigned(text, str.casefold)
+
+
+@functools.cache
+def build_upper_case_table() -> dict[str, str]:
+    """Return the simple uppercase mapping, which is one character for each, and U+1E9E for ß."""
+    table = {"ß": "\u1e9e"}
+    for character in map(chr, range(_MAX_CASED_CODE_POINT + 1)):
+        upper = character.upper() if len(character.upper()) == 1 else character.title()
+        if upper != character and len(upper) == 1 and is_assigned(character + upper):
+            table[character] = upper
+    return table
 
 
 def is_assigned(text: str) -> bool:

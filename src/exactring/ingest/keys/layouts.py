@@ -1,0 +1,206 @@
+"""Keys in a layout that the column never had are refused, unless something explains them.
+
+No rule here names a change, so none misses an unlisted one (journal/unexplained-key-layouts.md).
+"""
+
+import functools
+import math
+import re
+from collections import defaultdict
+from collections.abc import Iterable, Mapping
+
+from exactring.datasets.stored_keys import KeyProfile
+from exactring.ingest.keys.counters import MAX_CONTINUED_GAP, CounterComparison
+from exactring.ingest.keys.evidence import MAX_LAYOUT_COUNT, ColumnEvidence, LayoutEvidence
+from exactring.ingest.keys.shapes import (
+    OPAQUE_PATTERNS,
+    SAMPLE_SIZE,
+    decode_shape,
+    estimate_key_count,
+)
+
+_MAX_FRAME_COUNT = 3  # that all keys but the stray ones have, unless they are free text
+_MAX_STRAY_SHARE = 0.01  # of the rows
+_MIN_FREQUENT_ROW_COUNT = 5
+_MIN_COPIED_SHARE = 0.75  # of the earlier keys, that a further month of a panel repeats
+
+
+class LayoutComparison:
+    """Compares the keys of total with profile, in the finest description that suits the column.
+
+    counters is empty unless the keys are numbers with a few affixes. current_indices are the known
+    entries of profile.current_sample that are not excluded.
+    """
+
+    def __init__(
+        self,
+        profile: KeyProfile,
+        total: ColumnEvidence,
+        counters: Mapping[str, CounterComparison],
+        current_indices: frozenset[int],
+    ) -> None:
+        self._profile, self._current = profile, current_indices
+        level = _select_level(profile, bool(counters))
+        self.is_applicable, self.has_lengths = level is not None, level in (0, 1)
+        self._counters = counters if level == 0 else {}
+        self._earlier = dict(profile.layouts[level or 0])
+        layouts = total.layouts[level or 0]
+        self._is_complete = len(layouts) <= MAX_LAYOUT_COUNT
+        self._usual = [item for code, item in layouts.items() if self._is_usual(code, item)]
+        self._new = [item for code, item in layouts.items() if not self._is_usual(code, item)]
+        self.new_key_count = sum(item.key_count for item in self._new)
+        row_count = total.counts.get("present", 0)
+        self.has_usual_keys = _count_rows(self._usual) > _MAX_STRAY_SHARE * row_count
+        self._usual_indices = frozenset[int]().union(*(x.found_indices for x in self._usual))
+        self._key_count = estimate_key_count(profile.current_sample)
+        self._rows_per_key = max(row_count / estimate_key_count(total.sample), 1)
+        self._earlier_rows_per_key = max(profile.max_row_count / self._key_count, 1)
+        self._rows_per_entry = profile.max_row_count / max(len(current_indices), 1)
+        self._lost_count = len(current_indices - total.found_indices)
+
+    def list_unexplained_keys(self, missed_row_count: int) -> list[str]:
+        """Return examples. missed_row_count is that of the records which the exclusions lost."""
+        groups = self._group_new_layouts()
+        if self._is_complete:
+            groups = [item for item in groups if not self._is_explained(item, missed_row_count)]
+            if not (missed_row_count and self._may_replace(_count_rows(groups), missed_row_count)):
+                groups = self._list_possible_copies(groups)
+        return [item.example for item in groups]
+
+    def _is_usual(self, code: int, item: LayoutEvidence) -> bool:
+        """One sentinel does not make its layout that of many keys."""
+        return self._earlier.get(code, 0) > (item.row_count > 4 * _MIN_FREQUENT_ROW_COUNT)
+
+    def _group_new_layouts(self) -> list[LayoutEvidence]:
+        """MG9 and MG10 are one series."""
+        groups = defaultdict[str, list[LayoutEvidence]](list)
+        for item in self._new:
+            groups[re.sub("[0-9]+", "9", re.sub("[A-Za-z]", "A", item.example))].append(item)
+        return [functools.reduce(LayoutEvidence.merge_with, items) for items in groups.values()]
+
+    def _is_explained(self, item: LayoutEvidence, missed_row_count: int) -> bool:
+        counter = self._counters.get(decode_shape(item.shape)[0]) if item.has_known_affix else None
+        if self._is_respelled(item, counter, missed_row_count):
+            return True
+        if self.has_usual_keys and self._is_new_series(item, counter):
+            return True
+        if counter is not None and item.max_number >= 0 and counter.is_shorter(item.max_number):
+            # Older records do not arrive while others leave.
+            is_lost = _MAX_STRAY_SHARE * len(self._current) < self._lost_count < len(self._current)
+            is_block = item.max_number > item.min_number and not is_lost
+            if counter.continues_downward() and (is_block or not missed_row_count):
+                return True
+        elif counter is not None and self._continues_counter(item, counter):
+            return True
+        is_random = counter.has_random_sizes() if counter else not self._counters
+        return is_random and len(self._earlier) > 1 and self._is_rare(item)
+
+    def _is_respelled(
+        self, item: LayoutEvidence, counter: CounterComparison | None, missed_row_count: int
+    ) -> bool:
+        """Return whether the keys are variants. LN-00125 is LN-0125, or LN-0012 with a suffix."""
+        found, row_count = item.found_indices, min(item.row_count, self._profile.max_row_count)
+        if counter is None or counter.is_sparse():
+            if len(found) > 1:
+                return True
+        elif self._may_replace(item.row_count, missed_row_count):
+            found = found - self._usual_indices if self._is_as_dense(item, counter) else frozenset()
+        return 4 * len(found) * self._rows_per_entry > row_count
+
+    def _compute_mean_gap(self, item: LayoutEvidence) -> float:
+        """Return the mean difference of adjacent numbers."""
+        width = item.max_number - item.min_number + 1
+        return (
+            width * self._rows_per_key / item.row_count
+            if 0 <= item.min_number <= item.max_number
+            else math.inf
+        )
+
+    def _is_as_dense(self, item: LayoutEvidence, counter: CounterComparison) -> bool:
+        """An appended digit makes the numbers ten times as sparse."""
+        earlier_gap = counter.compute_mean_gap() * self._earlier_rows_per_key
+        return self._compute_mean_gap(item) <= MAX_CONTINUED_GAP * earlier_gap
+
+    def _is_consecutive(self, item: LayoutEvidence) -> bool:
+        """Masked and truncated numbers are consecutive too, but each has more rows."""
+        width = item.max_number - item.min_number + 1
+        return (
+            width > 1
+            and decode_shape(item.shape)[0] not in OPAQUE_PATTERNS
+            and item.row_count <= 3 * width * self._earlier_rows_per_key
+            and self._compute_mean_gap(item) <= MAX_CONTINUED_GAP
+        )
+
+    def _starts_counter(self, item: LayoutEvidence) -> bool:
+        """A new series counts from 1, or from a round number."""
+        return self._is_consecutive(item) and item.min_number > 0 and item.min_number % 100 <= 1
+
+    def _is_new_series(self, item: LayoutEvidence, counter: CounterComparison | None) -> bool:
+        """Hashes and tokens spread over all the numbers of their size, and a counter does not."""
+        if counter is not None:
+            return self._starts_counter(item) and not counter.is_shorter(item.max_number)
+        is_narrow = 0 < 2 * (item.max_number - item.min_number) < item.min_number
+        is_narrow &= item.min_number >= 10**4  # masks keep up to four digits
+        is_narrow &= item.row_count >= _MIN_FREQUENT_ROW_COUNT * self._earlier_rows_per_key
+        return self._starts_counter(item) or (is_narrow and decode_shape(item.shape)[0] == "A9")
+
+    def _continues_counter(self, item: LayoutEvidence, counter: CounterComparison) -> bool:
+        item = item._replace(max_number=counter.clip_sentinel(item.max_number))
+        if self._is_as_dense(item, counter) and counter.is_extended_by(item):
+            return True
+        if self._starts_counter(item) and item.min_number - 10**counter.max_size in (0, 1):
+            return True
+        # counter mixes all series of one pattern, so compare with each one of this input too.
+        may_be_random = counter.is_sparse() and not self._is_consecutive(item)
+        if may_be_random and self._lost_count > 0.9 * len(self._current):
+            return False
+        for other in self._usual:
+            max_gap = MAX_CONTINUED_GAP * self._compute_mean_gap(other)
+            is_adjacent = 0 < item.min_number - other.max_number <= max_gap < item.min_number / 2
+            if is_adjacent and self._compute_mean_gap(item) <= max_gap:
+                return True
+        return False
+
+    def _is_rare(self, item: LayoutEvidence) -> bool:
+        """A new key has a new layout about as often as an earlier key had a unique one."""
+        rows_per_key = self._earlier_rows_per_key
+        unique_count = sum(count < 2 * rows_per_key for count in self._earlier.values())
+        repeated_row_count = len(self._usual_indices & self._current) * self._rows_per_entry
+        new_row_count = max(_count_rows(self._usual) - repeated_row_count, 0)
+        mean = (unique_count + 1) / estimate_key_count(self._profile.sample) * new_row_count
+        return bool(item.row_count <= mean + 5 * (mean * rows_per_key) ** 0.5)
+
+    def _may_replace(self, row_count: int, missed_row_count: int) -> bool:
+        """A changed key leaves an earlier one missing. A full sample may miss a few of those."""
+        lost_count = self._lost_count + 3 * (self._key_count > SAMPLE_SIZE)
+        lost_row_count = lost_count * self._rows_per_entry + missed_row_count
+        return row_count <= 2 * lost_row_count or 2 * self._lost_count > len(self._current)
+
+    def _list_possible_copies(self, groups: list[LayoutEvidence]) -> list[LayoutEvidence]:
+        """Return those that may be a changed month of a panel, which leaves no key missing."""
+        copied_count = _MIN_COPIED_SHARE * self._key_count
+        if _count_rows(groups) >= (
+            copied_count if self.has_usual_keys else _MIN_FREQUENT_ROW_COUNT
+        ):
+            return groups
+        groups = [item for item in groups if not self._is_series(item)]
+        min_count = max(_MIN_FREQUENT_ROW_COUNT, _MAX_STRAY_SHARE * _count_rows(self._usual))
+        return groups if _count_rows(groups) >= min_count else []
+
+    def _is_series(self, item: LayoutEvidence) -> bool:
+        has_new_prefix = not item.has_known_affix and decode_shape(item.shape)[0] == "A9"
+        return self._is_consecutive(item) or (bool(self._counters) and has_new_prefix)
+
+
+def _select_level(profile: KeyProfile, has_counters: bool) -> int | None:
+    """Return the first index of profile.layouts at which the keys do not vary by chance."""
+    frame_counts = sorted((count for _, count in profile.layouts[1]), reverse=True)
+    has_few_frames = sum(frame_counts[_MAX_FRAME_COUNT:]) <= _MAX_STRAY_SHARE * sum(frame_counts)
+    for level, is_suited in enumerate((has_counters, has_few_frames, True)):
+        if is_suited and 0 < 2 * len(profile.layouts[level]) <= MAX_LAYOUT_COUNT:
+            return level
+    return None
+
+
+def _count_rows(items: Iterable[LayoutEvidence]) -> int:
+    return sum(item.row_count for item in items)
