@@ -26,9 +26,9 @@ CHUNKS_PER_CALL = 4
 REPEAT_COUNT = 15
 
 
-def build_state(workload: str, pool: ThreadPool) -> tuple[Layout, HeldState]:
+def build_state(workload: str, pool: ThreadPool, **options: int) -> tuple[Layout, HeldState]:
     with tempfile.TemporaryDirectory() as directory:
-        job, _ = load_job(write_job_file(workload, Path(directory)))
+        job, _ = load_job(write_job_file(workload, Path(directory), **options))
     layout = Layout(job)
     state = HeldState(job, layout)
     state.set_chunks(np.arange(layout.chunk_count))
@@ -81,6 +81,21 @@ def time_dense(pool: ThreadPool) -> None:
     time_phases(phases, layout.parameter_count, "value")
 
 
+def time_muon(pool: ThreadPool) -> None:
+    """A chunk takes 5 * (1 + 2 * 36 / 64) * 256**3 products, or 2.8M cycles at 64 a cycle."""
+    layout, state = build_state("dense", pool, batch_size=65_536, numerics_version=3)
+    chunks = np.arange(*layout.tensor_chunk_starts[2:4])[:, None]
+    totals = np.random.default_rng(0).integers(-(2**25), 2**25, CHUNK_VALUE_COUNT)
+    differences = np.ones((len(chunks), CHUNK_VALUE_COUNT), np.uint8)
+
+    def update_chunk(index: int) -> None:
+        state.apply_dense(1, chunks[index], totals, differences[index])
+
+    print(f"muon: {len(chunks)} chunks")
+    phases = {"update with differences": lambda: pool.run_tasks(update_chunk, len(chunks))}
+    time_phases(phases | {"commit": state.commit}, len(chunks) * CHUNK_VALUE_COUNT, "value")
+
+
 def time_sparse(workload: str, row_count: int, pool: ThreadPool) -> None:
     """Uniform rows are the worst case: skewed keys share cache lines and leaves."""
     layout, state = build_state(workload, pool)
@@ -117,6 +132,7 @@ def main() -> None:
     parser.add_argument("--threads", type=int, default=1)
     pool = ThreadPool(parser.parse_args().threads)
     time_dense(pool)
+    time_muon(pool)
     time_sparse("weekly", 150_000, pool)
     time_sparse("small-step", 500, pool)
     pool.close()

@@ -1,12 +1,11 @@
 """optimizer.md and hashes.md on Python integers, sharing no code with the product."""
 
 import hashlib
+import itertools
 import math
 from fractions import Fraction
 
-
-def round_shift(value, shift):
-    return (value + ((1 << shift) >> 1)) >> shift
+from tests.support.muon_reference import round_shift, update_chunk
 
 
 def clamp(value, minimum, maximum):
@@ -166,6 +165,8 @@ def choose_scales(job, tensor):
     if job.numerics_version == 1:
         return 1, weight_decay, None
     input_factor = Fraction(options.input_learning_rate or learning_rate) / learning_rate
+    if tensor.kind == "increments" and job.numerics_version == 3:
+        return Fraction(options.level_learning_rate) / learning_rate, weight_decay, None
     if tensor.kind == "increments":
         return min(2 * input_factor, 1 / learning_rate), weight_decay, None
     weight_bits = compute_weight_bits(job) - compute_weight_shift(job)
@@ -173,6 +174,8 @@ def choose_scales(job, tensor):
         scale, epsilon_bits = min(1, Fraction(256, count_active_inputs(job, tensor))), None
         if tensor.name == "hidden.0.weight":
             scale *= input_factor
+        elif tensor.name.startswith("hidden") and job.numerics_version == 3:
+            scale *= Fraction(options.hidden_learning_rate) / learning_rate
         if tensor.name == "hidden.0.weight" and options.input_epsilon:
             epsilon_bits = weight_bits + max(
                 b for b in range(-64, 11) if 2**b <= options.input_epsilon
@@ -183,6 +186,13 @@ def choose_scales(job, tensor):
     variance = clamp(Fraction(job.global_batch_size, job.data.record_count), learning_rate / 2, 1)
     deviation = math.isqrt(math.floor(variance * 2**32))
     return Fraction(2**16, 8 * deviation), 1, weight_bits + deviation.bit_length() - 17
+
+
+def uses_muon(job, tensor):
+    if tensor.name == "hidden.0.weight" and job.optimizer.input_epsilon:
+        return False
+    is_hidden_matrix = tensor.name.startswith("hidden") and tensor.row_count > 1
+    return job.optimizer.algorithm == "muon" and is_hidden_matrix
 
 
 class ReferenceUpdate:
@@ -196,8 +206,10 @@ class ReferenceUpdate:
         elif options.decay == "linear":
             factor = Fraction(job.steps - step + 1, job.steps - options.warmup_steps)
         step_size = rate = math.floor(Fraction(options.learning_rate) * factor * 2**48)
-        if step <= 2048:
-            first, second = (2**48 - (n - 1) ** step * 2**48 // n**step for n in (8, 128))
+        self.momentum_shift = 4 if options.beta1 == 0.9375 else 3
+        if step <= 2048 and not uses_muon(job, tensor):
+            periods = 2**self.momentum_shift, 128
+            first, second = (2**48 - (n - 1) ** step * 2**48 // n**step for n in periods)
             step_size = rate * math.isqrt(second << 48) // first
         step_scale, decay_scale, epsilon_bits = choose_scales(job, tensor)
         self.step_multiplier, self.step_shift = split_rate(math.floor(step_size * step_scale), 32)
@@ -205,7 +217,9 @@ class ReferenceUpdate:
         self.dither = (step * 0x9E3779B9 % 2**32) >> 19
         batch_bits = (job.global_batch_size - 1).bit_length()
         headroom = {"output": 6, "embedding": 0}.get(tensor.name.split(".")[0], 3)
-        headroom *= job.data.has_weights
+        if job.numerics_version == 3 and headroom == 3:
+            headroom = clamp(17 - batch_bits, 0, 6)
+        headroom *= bool(job.data.has_weights or options.forward_sampling)
         self.total_shift = max(tensor.sum_fraction + batch_bits + headroom - 28, -5)
         self.total_limit = 255 << (23 + self.total_shift)
         self.min_code = 0
@@ -231,8 +245,8 @@ class ReferenceUpdate:
         rounded = ((second << (24 - width)) + self.dither) >> 13
         code = max(self.min_code, rounded + 1024 * (2 * exponent + width - 22))
 
-        first = 7 * (first >> growth) + 4 * get_sign(gradient) * scaled
-        first = get_sign(first) * (abs(first) >> (3 + (code >> 11) - exponent))
+        first = (2**self.momentum_shift - 1) * (first >> growth) + 4 * get_sign(gradient) * scaled
+        first = get_sign(first) * (abs(first) >> (self.momentum_shift + (code >> 11) - exponent))
         assert abs(first) < 25_000 and code < 2**16
 
         mantissa = code % 1024
@@ -267,6 +281,10 @@ class ReferenceState:
         for tensor, values, tensor_totals in zip(self.tensors, self.values, totals, strict=True):
             update = ReferenceUpdate(self.job, tensor, step)
             ignored_indices = find_ignored_weights(self.job, tensor)
+            if uses_muon(self.job, tensor):
+                self._apply_muon(update, tensor, values, tensor_totals, ignored_indices)
+                constrained_count += sum(abs(value[0]) == update.master_limit for value in values)
+                continue
             for start in range(0, len(values), tensor.column_count):
                 stop = start + tensor.column_count
                 if tensor.kind != "embedding" or any(tensor_totals[start:stop]):
@@ -277,6 +295,25 @@ class ReferenceState:
                         values[index] = 0 if index in ignored_indices else master, *moments
                         constrained_count += abs(values[index][0]) == update.master_limit
         return constrained_count
+
+    def _apply_muon(self, update, tensor, values, totals, ignored_indices):
+        """A momentum word is stored as its halves, in place of first and code."""
+
+        def describe_value(index):
+            master, first, code = values[index]
+            word = ((code << 16 | first % 2**16) + 2**31) % 2**32 - 2**31
+            bounds = get_monotonic_bounds(self.job, tensor, index)
+            return master, word, totals[index], *((0, 0) if index in ignored_indices else bounds)
+
+        height, width = tensor.row_count, tensor.column_count
+        for top, left in itertools.product(range(0, height, 256), range(0, width, 256)):
+            rows, columns = range(height)[top : top + 256], range(width)[left : left + 256]
+            indices = [row * width + column for row in rows for column in columns]
+            chunk = list(map(describe_value, indices))
+            results = update_chunk(update, (len(rows), len(columns)), chunk)
+            for index, (master, word) in zip(indices, results, strict=True):
+                assert -(2**31) <= word < 2**31
+                values[index] = master, (word + 2**15) % 2**16 - 2**15, (word >> 16) % 2**16
 
     def compute_weights_hash(self):
         digests = [

@@ -1,6 +1,5 @@
 """Reading and validating the job file."""
 
-import math
 import tomllib
 from collections.abc import Iterable, Mapping
 from decimal import Decimal
@@ -17,6 +16,16 @@ from exactring.job.constraints import (
     describe_constraints,
     index_synthetic_columns,
     resolve_constraints,
+)
+from exactring.job.default_rates import (
+    BETA1_VALUES,
+    MIN_LEARNING_RATE,
+    RATE_FACTORS,
+    Algorithm,
+    choose_algorithm,
+    choose_embedding_rate,
+    choose_learning_rate,
+    derive_rate,
 )
 from exactring.job.numerics import Numerics, Objective, Sampler, get_numerics
 from exactring.job.spec import (
@@ -41,11 +50,6 @@ MAX_STEPS = 1_000_000  # the coordinator holds the ledger in memory
 MAX_DECIMAL_PLACES = 18
 READS_PER_STEP = 4096
 DEFAULT_LEVEL_TABLE_WIDTH = 2
-MIN_LEARNING_RATE = "0.0000001"
-_EMBEDDING_RATE_FACTOR = 16
-_EMBEDDING_RATE_SUM = Fraction(1, 2)
-_FULL_RATE_UNIT_COUNT = 1024
-_FULL_RATE_STEPS, _LOWEST_RATE_STEPS = 1000, 12_000
 
 EmbeddingSize = Annotated[int, Meta(ge=1, le=1024)]
 HiddenSizes = Annotated[
@@ -101,6 +105,10 @@ class OptimizerSection(Spec, frozen=True, kw_only=True):
     embedding_learning_rate: Decimal | None = None
     input_epsilon: Decimal | None = None
     input_learning_rate: Decimal | None = None
+    algorithm: Algorithm | None = None
+    hidden_learning_rate: Decimal | None = None
+    level_learning_rate: Decimal | None = None
+    beta1: Decimal | None = None
     forward_sampling: bool | None = None
 
 
@@ -275,8 +283,15 @@ def _resolve_optimizer(
 ) -> OptimizerSpec:
     section, optimizer = job_file.optimizer, numerics.optimizer
     rate, decay = section.learning_rate, section.weight_decay
+    algorithm: Algorithm = "adamw"
+    if optimizer.has_muon:
+        algorithm = section.algorithm or choose_algorithm(job_file.global_batch_size)
+    else:
+        keys = "algorithm", "hidden_learning_rate", "level_learning_rate", "beta1"
+        _refuse_newer_keys("optimizer", section, keys, 3)
     if rate is None:
-        rate = optimizer.default_learning_rate or _choose_learning_rate(job_file)
+        sizes = job_file.steps, sum(job_file.model.hidden_sizes)
+        rate = optimizer.default_learning_rate or choose_learning_rate(algorithm, *sizes)
     decay = optimizer.default_weight_decay if decay is None else decay
     decay = _check_decimal("optimizer.weight_decay", decay, "0", optimizer.max_weight_decay)
     rate = _check_rate("optimizer.learning_rate", rate, decay)
@@ -299,7 +314,7 @@ def _resolve_optimizer(
         input_rate = _check_rate(
             "optimizer.input_learning_rate", section.input_learning_rate, decay
         )
-    return msgspec.structs.replace(
+    spec = msgspec.structs.replace(
         spec,
         embedding_learning_rate=_check_decimal(
             "optimizer.embedding_learning_rate", embedding_rate, MIN_LEARNING_RATE, "1"
@@ -307,6 +322,22 @@ def _resolve_optimizer(
         input_epsilon=_check_decimal("optimizer.input_epsilon", epsilon, "0", "1024"),
         input_learning_rate=msgspec.UNSET if input_rate == rate else input_rate,
     )
+    return _resolve_algorithm(spec, section, algorithm) if optimizer.has_muon else spec
+
+
+def _resolve_algorithm(
+    spec: OptimizerSpec, section: OptimizerSection, algorithm: Algorithm
+) -> OptimizerSpec:
+    beta1 = BETA1_VALUES[0] if section.beta1 is None else section.beta1
+    if not beta1.is_finite() or beta1 not in BETA1_VALUES:
+        raise InputError(f"optimizer.beta1 = {beta1} must be {' or '.join(map(str, BETA1_VALUES))}")
+    rates = {}
+    for prefix, factor in RATE_FACTORS[algorithm]._asdict().items():
+        name = f"{prefix}_learning_rate"
+        if (rate := getattr(section, name)) is None:
+            rate = derive_rate(spec.learning_rate, factor)
+        rates[name] = _check_rate(f"optimizer.{name}", rate, spec.weight_decay)
+    return msgspec.structs.replace(spec, algorithm=algorithm, beta1=beta1.normalize(), **rates)
 
 
 def _resolve_sampler(job_file: JobFile, sampler: Sampler) -> dict[str, Any]:
@@ -332,30 +363,6 @@ def _check_rate(name: str, rate: Decimal, weight_decay: Decimal) -> Decimal:
             f"{name} = {rate:f} times optimizer.weight_decay = {weight_decay:f} must be at most 1"
         )
     return rate
-
-
-def _choose_learning_rate(job_file: JobFile) -> Decimal:
-    """Return the default rate. At that of a small, short job, a large or long one loses units."""
-    size_share = Fraction(_FULL_RATE_UNIT_COUNT, sum(job_file.model.hidden_sizes))
-    length_share = Fraction(_FULL_RATE_STEPS, min(job_file.steps, _LOWEST_RATE_STEPS))
-    return _round_rate(Fraction("0.006") * min(Fraction(1), size_share, length_share))
-
-
-def _round_rate(rate: Fraction) -> Decimal:
-    return max(1, math.floor(rate / Fraction(MIN_LEARNING_RATE))) * Decimal(MIN_LEARNING_RATE)
-
-
-def choose_embedding_rate(learning_rate: Decimal, epoch_count: Fraction) -> Decimal:
-    """Return the default of optimizer.embedding_learning_rate.
-
-    A rare key moves by this rate times its errors in every epoch. A bound on the rate times
-    epoch_count keeps a long job from memorizing the labels of such keys.
-    """
-    rate = min(
-        _EMBEDDING_RATE_FACTOR * Fraction(learning_rate),
-        _EMBEDDING_RATE_SUM / max(epoch_count, Fraction(1)),
-    )
-    return _round_rate(rate)
 
 
 def _refuse_newer_keys(table_name: str, section: Spec, names: Iterable[str], version: int) -> None:

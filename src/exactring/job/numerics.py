@@ -25,6 +25,7 @@ class Optimizer(NamedTuple):
     has_tensor_rates: bool  # and the keys of [optimizer] that set them
     embedding_bound_shift: int  # initial embeddings are below 2**-embedding_bound_shift
     scales_initial_variance: bool  # by the kind of layer
+    has_muon: bool = False  # and beta1, and separate rates for hidden layers and level tables
 
 
 class Sampler(NamedTuple):
@@ -66,7 +67,7 @@ _VERSION_2 = Numerics(
 )
 _VERSION_3 = Numerics(
     _VERSION_2.objective._replace(has_target_matrix=True, normalizes_weights=True),
-    _VERSION_2.optimizer,
+    _VERSION_2.optimizer._replace(has_muon=True),
     Sampler(has_backward_sampling=True, has_forward_sampling=True),
 )
 _NUMERICS_BY_VERSION = {1: _VERSION_1, 2: _VERSION_2, 3: _VERSION_3}

@@ -11,6 +11,7 @@ from exactring.errors import CorruptionError, InputError
 from exactring.job.arrays import Bytes, Int32Array, Int64Array, SparseRows
 from exactring.job.layout import STATE_BYTES_PER_VALUE, Layout
 from exactring.job.spec import Job
+from exactring.kernels.backend import get_backend_index
 from exactring.kernels.task_queue import NO_THREAD_STATE
 from exactring.kernels.threads import ThreadPool
 from exactring.numerics.checksummed_arrays import ChecksummedArrays, sum_regions
@@ -59,7 +60,7 @@ class HeldState:
     """
 
     def __init__(self, job: Job, layout: Layout) -> None:
-        self._job, self._layout = job, layout
+        self._job, self._layout, self._backend = job, layout, get_backend_index()
         self._get_coefficients = functools.lru_cache(1)(CoefficientTables(job, layout).build_table)
         self._counts = np.zeros((layout.chunk_count, 2), np.int64)
         self._bounds = build_bound_table(job, layout)
@@ -152,6 +153,7 @@ class HeldState:
             self._newest_offsets,
             self._newest_checksums,
             *self._bounds,
+            self._backend,
         )
 
     def apply_dense(

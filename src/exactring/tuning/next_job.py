@@ -14,11 +14,11 @@ from exactring.audit.run_settings import load_job_or_bundle
 from exactring.datasets.manifest import read_data_summary
 from exactring.errors import InputError
 from exactring.job.constraints import describe_constraints
+from exactring.job.default_rates import MIN_LEARNING_RATE
 from exactring.job.hashes import hash_job
 from exactring.job.job_file import (
     MAX_DECIMAL_PLACES,
     MAX_STEPS,
-    MIN_LEARNING_RATE,
     describe_job_file,
 )
 from exactring.job.layout import Layout

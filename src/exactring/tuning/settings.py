@@ -7,13 +7,13 @@ from fractions import Fraction
 from typing import NamedTuple
 
 from exactring.job.constraints import describe_constraints, index_constraints
+from exactring.job.default_rates import choose_embedding_rate
 from exactring.job.job_file import (
     MAX_STEPS,
     DataSection,
     JobFile,
     ModelSection,
     OptimizerSection,
-    choose_embedding_rate,
     resolve_job,
 )
 from exactring.job.spec import Constraint, DataSummary, Job

@@ -42,7 +42,7 @@ def test_step_outside_the_job_is_refused(step):
 @pytest.mark.parametrize("step", [1, 2, 10, 500, 2048, 2049, 10**8])
 def test_step_size_has_the_bias_correction_of_adam(step):
     expected = math.sqrt(1 - (127 / 128) ** step) / (1 - (7 / 8) ** step)
-    assert compute_step_size(2**40, step) / 2**40 == pytest.approx(expected, rel=1e-6)
+    assert compute_step_size(2**40, step, 3) / 2**40 == pytest.approx(expected, rel=1e-6)
 
 
 def test_initial_weights_have_variance_one_over_fan_in_and_depend_on_the_seed():

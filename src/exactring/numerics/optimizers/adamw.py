@@ -30,7 +30,7 @@ from exactring.numerics.optimizers.monotonic import (
     NON_NEGATIVE,
     NON_POSITIVE,
 )
-from exactring.numerics.optimizers.schedule import FIRST_MOMENT_SHIFT, SECOND_MOMENT_SHIFT
+from exactring.numerics.optimizers.schedule import SECOND_MOMENT_SHIFT
 
 COEFFICIENT_COUNT = len(Coefficients._fields)
 # Four independent registers hide the latency of the dependency chain (journal/optimizer-kernel.md).
@@ -79,7 +79,7 @@ def _copy_sign(magnitude: Lanes, signed: Lanes) -> Lanes:
 
 
 def _update_moments(
-    moments: Lanes, gradient: Lanes, dither: Lanes, min_code: Lanes
+    moments: Lanes, gradient: Lanes, dither: Lanes, min_code: Lanes, momentum_shift: Lanes
 ) -> tuple[Lanes, Lanes]:
     """Return the new first moment and the new code of the second moment."""
     old_exponent = moments.shift_right_unsigned(17 + _MANTISSA_BITS)
@@ -99,10 +99,11 @@ def _update_moments(
     code = (second.normalize() + dither) >> DITHER_BITS
     code = (code + ((exponent - _SCALED_FRACTION) << (_MANTISSA_BITS + 1))).take_maximum(min_code)
 
-    first = (moments << 16 >> 16 >> growth) * ((1 << FIRST_MOMENT_SHIFT) - 1)
+    first = moments << 16 >> 16 >> growth
+    first = (first << momentum_shift) - first
     first += _copy_sign(scaled, gradient) << (RATIO_FRACTION - _SCALED_FRACTION)
     # Truncation toward zero: rounding to nearest stalls above zero, and inactive weights drift.
-    shift = (code >> (_MANTISSA_BITS + 1)) - exponent + FIRST_MOMENT_SHIFT
+    shift = (code >> (_MANTISSA_BITS + 1)) - exponent + momentum_shift
     return _copy_sign(abs(first) >> shift, first), code
 
 
@@ -171,9 +172,8 @@ def _build_update(is_streaming: bool) -> Any:
 
             gradient, is_overflow = _scale_total(load_masked_lanes(totals, 64, mask), coefficients)
             moments = load_masked_lanes(old_moments, 32, mask)
-            first, code = _update_moments(
-                moments, gradient, *map(coefficients.get_lanes, ("dither", "min_code"))
-            )
+            fields = map(coefficients.get_lanes, ("dither", "min_code", "momentum_shift"))
+            first, code = _update_moments(moments, gradient, *fields)
             old_master = load_masked_lanes(old_masters, 32, mask)
             master = _update_master(
                 old_master, first, code, coefficients, can_wrap=not is_streaming

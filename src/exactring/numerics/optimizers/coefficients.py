@@ -8,14 +8,16 @@ import numpy as np
 from exactring.errors import OverflowRefusal
 from exactring.job.arrays import Int64Array
 from exactring.job.layout import MASTER_FRACTION, Layout, Tensor
+from exactring.job.numerics import get_numerics
 from exactring.job.spec import Job
 from exactring.numerics.optimizers.quantization import get_compute_shift, get_master_limit
 from exactring.numerics.optimizers.schedule import (
     RATE_FRACTION,
     compute_learning_rate,
     compute_step_size,
+    get_momentum_shift,
 )
-from exactring.numerics.optimizers.tensor_rates import choose_tensor_rates
+from exactring.numerics.optimizers.tensor_rates import choose_tensor_rates, uses_muon
 
 GRADIENT_FRACTION = 28  # of the mean gradient, when the batch size is a power of two
 GRADIENT_LIMIT = 255 << 23
@@ -42,6 +44,8 @@ class Coefficients(NamedTuple):
     master_limit: int
     compute_shift: int
     min_code: int
+    momentum_shift: int
+    uses_muon: int
     decay_multiplier: int
     decay_shift: int
     step_multiplier: int
@@ -54,9 +58,9 @@ class CoefficientTables:
     """Builds each step's table, with one row of Coefficients for each tensor."""
 
     def __init__(self, job: Job, layout: Layout) -> None:
-        self._job = job
+        self._job, self._momentum_shift = job, get_momentum_shift(job)
         # Tensors with equal step and decay scales form a group, whose rates are computed once.
-        keys = [choose_tensor_rates(job, tensor)[:2] for tensor in layout.tensors]
+        keys = [(*choose_tensor_rates(job, t)[:2], uses_muon(job, t)) for t in layout.tensors]
         self._groups = list(dict.fromkeys(keys))
         self._group_indices = np.array([self._groups.index(key) for key in keys])
         self._fixed_columns = np.array(
@@ -66,6 +70,8 @@ class CoefficientTables:
                     get_master_limit(t),
                     get_compute_shift(t),
                     _compute_min_code(job, t),
+                    self._momentum_shift,
+                    uses_muon(job, t),
                 )
                 for t in layout.tensors
             ]
@@ -73,12 +79,12 @@ class CoefficientTables:
 
     def build_table(self, step: int) -> Int64Array:
         learning_rate = compute_learning_rate(self._job, step)
-        step_size = compute_step_size(learning_rate, step)
+        step_size = compute_step_size(learning_rate, step, self._momentum_shift)
         dither = step * _GOLDEN_RATIO % 2**32 >> (32 - DITHER_BITS)
         rows = []
-        for step_scale, decay_scale in self._groups:
+        for step_scale, decay_scale, is_muon in self._groups:
             decay = _split_rate(_scale_rate(learning_rate, decay_scale), DECAY_OPERAND_SHIFT)
-            scaled_step_size = _scale_rate(step_size, step_scale)
+            scaled_step_size = _scale_rate(learning_rate if is_muon else step_size, step_scale)
             multiplier, shift = _split_rate(scaled_step_size, MASTER_FRACTION - RATIO_FRACTION)
             step_row = multiplier, multiplier * _INVERSE_ROOT_2 >> 16, shift, dither
             rows.append((*decay, *step_row))
@@ -134,9 +140,13 @@ def _get_headroom_bits(job: Job, tensor: Tensor) -> int:
     Weights of up to 2**6 scale the output layer's gradient, which is the largest. Each bit doubles
     epsilon, and embeddings, whose gradients are the smallest, take none.
     """
-    if not job.data.has_weights or tensor.kind == "embedding":
+    is_output = tensor.layer_index == len(job.model.hidden_sizes)
+    if tensor.kind == "embedding" or not (job.data.has_weights or job.optimizer.forward_sampling):
         return 0
-    return 6 if tensor.layer_index == len(job.model.hidden_sizes) else 3
+    if is_output or not get_numerics(job.numerics_version).objective.normalizes_weights:
+        return 6 if is_output else 3
+    # The mean weight is below 2, so only a small batch needs range. A large one needs resolution.
+    return max(0, min(17 - (job.global_batch_size - 1).bit_length(), 6))
 
 
 def _scale_rate(rate: int, scale: Fraction) -> int:

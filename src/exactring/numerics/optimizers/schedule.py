@@ -5,9 +5,9 @@ import math
 from exactring.job.spec import Job
 
 RATE_FRACTION = 48
-FIRST_MOMENT_SHIFT = 3  # beta1 = 1 - 2**-3
 SECOND_MOMENT_SHIFT = 7  # beta2 = 1 - 2**-7
 
+_FIRST_MOMENT_SHIFT = 3  # of a version without the key beta1
 _LAST_CORRECTED_STEP = 2048  # beta2**2048 is about 1e-7
 
 
@@ -26,13 +26,17 @@ def compute_learning_rate(job: Job, step: int) -> int:
     return (numerator << RATE_FRACTION) // denominator
 
 
-def compute_step_size(learning_rate: int, step: int) -> int:
+def get_momentum_shift(job: Job) -> int:
+    """Return s with beta1 = 1 - 2**-s."""
+    beta1 = job.optimizer.beta1
+    return beta1.as_integer_ratio()[1].bit_length() - 1 if beta1 else _FIRST_MOMENT_SHIFT
+
+
+def compute_step_size(learning_rate: int, step: int, momentum_shift: int) -> int:
     """Return learning_rate * sqrt(1 - beta2**step) / (1 - beta1**step), in the same format."""
     if step > _LAST_CORRECTED_STEP:
         return learning_rate
-    first, second = (
-        _compute_bias(shift, step) for shift in (FIRST_MOMENT_SHIFT, SECOND_MOMENT_SHIFT)
-    )
+    first, second = (_compute_bias(shift, step) for shift in (momentum_shift, SECOND_MOMENT_SHIFT))
     return learning_rate * math.isqrt(second << RATE_FRACTION) // first
 
 

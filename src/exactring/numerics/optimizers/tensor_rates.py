@@ -24,6 +24,17 @@ class TensorRates(NamedTuple):
     epsilon_bits: int | None  # log2 of epsilon, as a gradient total; None for the smallest epsilon
 
 
+def uses_muon(job: Job, tensor: Tensor) -> bool:
+    """A single unit has no directions to balance, and only AdamW has an epsilon."""
+    return (
+        job.optimizer.algorithm == "muon"
+        and tensor.kind == "weight"
+        and tensor.layer_index < len(job.model.hidden_sizes)
+        and tensor.row_count > 1
+        and (tensor.layer_index > 0 or not job.optimizer.input_epsilon)
+    )
+
+
 def choose_tensor_rates(job: Job, tensor: Tensor) -> TensorRates:
     """Return the rates of tensor. No step size and no decay exceeds 1."""
     one, weight_decay = Fraction(1), Fraction(job.optimizer.weight_decay)
@@ -35,12 +46,16 @@ def choose_tensor_rates(job: Job, tensor: Tensor) -> TensorRates:
     input_scale = Fraction(job.optimizer.input_learning_rate or rate) / rate
     if tensor.kind == "increments":
         scale = min(_INCREMENT_STEP_SCALE * input_scale, 1 / rate)
+        if job.optimizer.level_learning_rate:
+            scale = Fraction(job.optimizer.level_learning_rate) / rate
         return TensorRates(scale, weight_decay, None)
     if tensor.kind == "weight":
         # Adam moves all weights of a unit by about the rate, and in one direction if the inputs
         # are non-negative. So the unit's sum moves with the fan-in, and wide layers would turn off.
         scale = min(one, Fraction(_FULL_RATE_FAN_IN, tensor.fan_in))
         scale *= one if tensor.layer_index else input_scale  # the first layer's inputs are signed
+        if 0 < tensor.layer_index < len(job.model.hidden_sizes):
+            scale *= Fraction(job.optimizer.hidden_learning_rate or rate) / rate
         epsilon = 0 if tensor.layer_index else Fraction(job.optimizer.input_epsilon or 0)
         epsilon_bits = math.floor(epsilon * (1 << 64)).bit_length() - 65 + _get_weight_bits(job)
         return TensorRates(scale, scale * weight_decay, epsilon_bits if epsilon else None)

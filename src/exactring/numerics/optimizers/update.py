@@ -23,6 +23,7 @@ from exactring.kernels.signatures import (
     Int32s1D,
     Int64s1D,
     Int64s2D,
+    Integer,
     describe_tuple,
 )
 from exactring.numerics.optimizers.adamw import (
@@ -34,6 +35,7 @@ from exactring.numerics.optimizers.adamw import (
 )
 from exactring.numerics.optimizers.coefficients import Coefficients
 from exactring.numerics.optimizers.monotonic import NO_BOUNDS
+from exactring.numerics.optimizers.muon import update_tile
 
 # Columns of the placement table, which has one row for each chunk. Offsets count int32 words.
 PLACEMENT_COLUMN_COUNT = 8
@@ -52,6 +54,7 @@ ROW_CHUNK, ROW_OFFSET, ROW_VALUE_START = range(3)
 
 _COMPUTE_SHIFT = Coefficients._fields.index("compute_shift")
 _MASTER_LIMIT = Coefficients._fields.index("master_limit")
+_USES_MUON = Coefficients._fields.index("uses_muon")
 _PREFETCH_ROW_COUNT = 12
 _PREFETCH_BYTES = 2048
 _ROWS_PER_TASK = 1024
@@ -69,6 +72,7 @@ class StateArrays(NamedTuple):
     checksums: Int64s1D  # by chunk: the sum of the words of that state; the low 32 bits count
     bound_offsets: Int64s1D  # this and the next are a monotonic.BoundTable
     bound_codes: Bytes1D
+    backend: Integer
 
 
 STATE_ARRAYS_TYPE = describe_tuple(StateArrays)
@@ -143,7 +147,11 @@ def update_chunks(
             0 if bound_offset == NO_BOUNDS else get_address(state.bound_codes, bound_offset),
             get_address(differences, byte_start) if len(differences) and not is_wide else 0,
         )
-        added = _update_values(addresses, placement[VALUE_COUNT], coefficients)
+        if coefficients[_USES_MUON]:
+            shape = placement[VALUE_COUNT] // placement[COLUMN_COUNT], placement[COLUMN_COUNT]
+            added = update_tile(state.backend, addresses, shape, coefficients)
+        else:
+            added = _update_values(addresses, placement[VALUE_COUNT], coefficients)
         if len(differences) and is_wide:
             shift = coefficients[_COMPUTE_SHIFT]
             _write_wide_differences(words, placement, shift, differences, byte_start)

@@ -26,6 +26,7 @@ from exactring.job.targets import compute_weight_shift
 from exactring.numerics.model import formats
 from exactring.numerics.model.formats import ACTIVATION_LIMIT, MANTISSA_LIMIT
 from exactring.numerics.model.gradients.keep_probability import compute_thresholds
+from exactring.numerics.optimizers.schedule import get_momentum_shift
 
 _INT64_LIMIT = 2**63 - 1
 _BACKWARD_LIMIT = MANTISSA_LIMIT << formats.MAX_ROUNDING_SHIFT
@@ -102,6 +103,9 @@ def _bound_batch_sums(job: Job, layout: Layout) -> Iterator[_Bound]:
         "output.gradient": _compute_largest_error(job) * ACTIVATION_LIMIT,
         "loss": _LARGEST_LOSS * largest_weight // UNIT_SAMPLE_WEIGHT * layout.target_count,
     }
+    if job.optimizer.algorithm == "muon":  # a geometric series of totals
+        shift = get_momentum_shift(job)
+        largest_terms["hidden.momentum"] = largest_terms["hidden.gradient"] << shift
     if layout.dense_chunk_count < layout.chunk_count:
         largest_terms["embedding.gradient"] = MANTISSA_LIMIT << max_exponent
     if layout.level_tensors:
