@@ -1,13 +1,15 @@
-"""Print the held-out log loss, AUC and active units of a run on the synthetic source.
+"""Print the held-out log loss, AUC, calibration and active units of a run on the synthetic source.
 
 The held-out records have the job's synthetic seed and the indices from its record_count on, so no
 job with that record_count trains on them. Two runs with equal [data.synthetic] tables get the same
-records, and --against compares their per-record losses.
+records, and --against compares their per-record losses. Calibration is the sum of the predicted
+probabilities over that of the true ones.
 """
 
 import argparse
 import json
 import math
+from collections.abc import Iterable
 from contextlib import closing
 from pathlib import Path
 from typing import Any
@@ -16,9 +18,11 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from benchmarks.model_health import measure_active_shares
-from exactring.datasets.synthetic import SyntheticSource
+from benchmarks.model_health import measure_activations
+from benchmarks.true_probabilities import LabelledSource
+from exactring.datasets.synthetic_terms import FIRST_COUNT_COLUMN
 from exactring.job.layout import Layout
+from exactring.job.numerics import get_numerics
 from exactring.job.spec import Job, hash_json
 from exactring.kernels.threads import ThreadPool
 from exactring.numerics.model.compute_weights import ComputeWeights
@@ -40,21 +44,40 @@ def score_held_out_records(
         raise ValueError("the job reads a dataset; use `exactring evaluate` on held-out rows")
     first_index = job.synthetic.record_count
     extended_spec = msgspec.structs.replace(job.synthetic, record_count=first_index + record_count)
-    source = SyntheticSource(extended_spec, job.numerics_version)
+    source = LabelledSource(extended_spec, job.numerics_version)
     predictor, histogram = Predictor(job, Layout(job), weights), ScoreHistogram()
-    losses = np.empty(record_count, np.float32)
+    predicted, true = np.empty((2, record_count))
+    labels, levels = np.zeros((2, record_count), np.int8)
     for start in range(0, record_count, BATCH_SIZE):
-        stop = min(start + BATCH_SIZE, record_count)
-        batch = source.read_batch(first_index + np.arange(start, stop))
-        probabilities = compute_probabilities(predictor.compute_logits(batch, pool))
-        histogram.add_rows(probabilities, batch.labels)
-        losses[start:stop] = -np.log(np.where(batch.labels, probabilities, 1 - probabilities))
+        rows = np.arange(start, min(start + BATCH_SIZE, record_count))
+        batch, true[rows] = source.read_batch(first_index + rows)
+        predicted[rows] = compute_probabilities(predictor.compute_logits(batch, pool))
+        histogram.add_rows(predicted[rows], batch.labels)
+        labels[rows] = batch.labels
+        if source.source.version > 1 and job.data.numeric_column_count > FIRST_COUNT_COLUMN:
+            levels[rows] = batch.levels[:, FIRST_COUNT_COLUMN]
+
+    def compute_ratios(groups: Iterable[NDArray]) -> list[float]:
+        return [round(predicted[rows].sum() / true[rows].sum(), 4) for rows in groups]
+
+    losses = _compute_losses(predicted, labels)
+    loss_ratio = _compute_losses(predicted, true).sum() / _compute_losses(true, true).sum()
+    shares = np.round(measure_activations(job, weights, source.source), 5).tolist()
     metrics = {
-        "log_loss": float(losses.mean(dtype=np.float64)),
+        "log_loss": losses.mean(),
+        "bayes_log_loss": _compute_losses(true, labels).mean(),
+        "expected_percent_above_bayes": round(100 * (loss_ratio - 1), 4),
         "auc": histogram.compute_evaluation(job.steps, "").metrics.auc,
-        "active_shares": measure_active_shares(job, weights, source),
+        **dict(zip(("active_shares", "nonzero_shares", "saturated_shares"), shares, strict=True)),
+        "decile_ratios": compute_ratios(np.array_split(predicted.argsort(kind="stable"), 10)),
+        # By the value of the first count column, from 0 (94% of the records) to 5 (0.4%).
+        "count_ratios": compute_ratios(levels == level for level in np.unique(levels)),
     }
-    return metrics, losses
+    return metrics, losses.astype(np.float32)
+
+
+def _compute_losses(probabilities: NDArray, targets: NDArray) -> NDArray[np.float64]:
+    return -targets * np.log(probabilities) - (1 - targets) * np.log1p(-probabilities)
 
 
 def compare_losses(losses: NDArray, reference_losses: NDArray) -> dict[str, float]:
@@ -88,7 +111,8 @@ def main() -> None:
             )
         metrics["step"] = model.entries[-1].step
         metrics["weights_hash"] = model.entries[-1].weights_hash
-        identity = model.job.synthetic, model.job.numerics_version, options.records
+        version = get_numerics(model.job.numerics_version).objective.synthetic_version
+        identity = model.job.synthetic, version, options.records
         metrics["records_hash"] = hash_json(identity)
     if options.save:
         np.savez_compressed(options.save, losses=losses, metrics=json.dumps(metrics))

@@ -18,7 +18,7 @@ from exactring.job.spec import Job
 from exactring.kernels.buffers import allocate_arrays
 from exactring.kernels.task_queue import NO_THREAD_STATE
 from exactring.numerics.model.compute_weights import ComputeWeights
-from exactring.numerics.model.formats import NO_DROPOUT
+from exactring.numerics.model.formats import ACTIVATION_LIMIT, NO_DROPOUT
 from exactring.numerics.model.forward import ALL_UNITS, run_forward_units
 from exactring.numerics.model.level_tables import build_entries
 from exactring.numerics.model.network import describe_network
@@ -36,7 +36,13 @@ class ModelHealth(NamedTuple):
 
 
 def measure_active_shares(job: Job, weights: ComputeWeights, source: RecordSource) -> list[float]:
-    """Return each hidden layer's share of active units."""
+    return measure_activations(job, weights, source)[0]
+
+
+def measure_activations(
+    job: Job, weights: ComputeWeights, source: RecordSource
+) -> tuple[list[float], list[float], list[float]]:
+    """Return each hidden layer's share of active units, of nonzero and of saturated activations."""
     layout = Layout(job)
     network = describe_network(job, layout, weights, NO_DROPOUT)
     build_entries(network.level_tables)
@@ -46,15 +52,20 @@ def measure_active_shares(job: Job, weights: ComputeWeights, source: RecordSourc
             ((get_statistic_count(layout),), np.int64),
         ]
     )
-    is_active, logits = False, np.empty(BLOCK_ROWS, np.int32)
+    blocks, logits = [], np.empty(BLOCK_ROWS, np.int32)
     shape = BLOCK_COUNT, BLOCK_ROWS
     for indices in np.random.default_rng(0).integers(job.data.record_count, size=shape):
         inputs = *source.read_batch(indices)[:2], np.uint64(0), indices
         outputs = activations, logits, counts
         run_forward_units(NO_THREAD_STATE, network, *inputs, *outputs, 0, ALL_UNITS)
-        is_active |= activations.any(axis=1)
-    sizes = enumerate(job.model.hidden_sizes, 1)
-    return [float(is_active[index, :size].mean()) for index, size in sizes]
+        blocks.append(activations.copy())
+    values = np.concatenate(blocks, axis=1)
+    layers = [values[index, :, :size] for index, size in enumerate(job.model.hidden_sizes, 1)]
+    return (
+        [float(layer.any(axis=0).mean()) for layer in layers],
+        [float((layer > 0).mean()) for layer in layers],
+        [float((layer == ACTIVATION_LIMIT).mean()) for layer in layers],
+    )
 
 
 def average_final_losses(job: Job, losses: list[float]) -> float:

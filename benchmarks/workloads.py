@@ -9,6 +9,7 @@ from decimal import Decimal
 from pathlib import Path
 from typing import Any
 
+import msgspec
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -147,8 +148,14 @@ def write_job_file(
     return job_path
 
 
-def build_job(workload: Workload, seed: int = 0, step_count: int = 40_000) -> Job:
-    """Return the version 2 job of workload on the synthetic source, without writing a file."""
+def build_job(
+    workload: Workload,
+    seed: int = 0,
+    step_count: int = 40_000,
+    numerics_version: int = 2,
+    optimizer: dict[str, Any] | None = None,
+) -> Job:
+    """Return the job of workload on the synthetic source, without writing a file."""
     spec = SyntheticSpec(
         record_count=workload.record_count,
         seed=seed,
@@ -157,12 +164,13 @@ def build_job(workload: Workload, seed: int = 0, step_count: int = 40_000) -> Jo
         default_rate=Decimal(workload.default_rate),
     )
     sections = job_file.JobFile(
-        numerics_version=2,
+        numerics_version=numerics_version,
         seed=seed,
         steps=step_count,
         global_batch_size=workload.batch_size,
         data=job_file.DataSection(synthetic=spec),
         model=job_file.ModelSection(hidden_sizes=workload.hidden_sizes),
+        optimizer=msgspec.convert(optimizer or {}, job_file.OptimizerSection),
     )
     return job_file.resolve_job(sections, job_file.summarize_synthetic(spec), ())
 
@@ -178,7 +186,7 @@ def add_directory_option(parser: argparse.ArgumentParser) -> None:
 
 def add_job_options(parser: argparse.ArgumentParser) -> None:
     """Add the options that get_job_settings reads."""
-    parser.add_argument("--numerics-version", type=int, choices=(1, 2), default=2)
+    parser.add_argument("--numerics-version", type=int, choices=(1, 2, 3), default=2)
     parser.add_argument(
         "--backward-sampling",
         action=argparse.BooleanOptionalAction,

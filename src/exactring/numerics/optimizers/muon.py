@@ -37,6 +37,7 @@ _EXPONENT_BITS = 6
 _MANTISSA_BITS = 25  # without the sign
 _NORM_OPERAND_BITS = 18  # so the sum of a chunk's squares is below 2**52
 _RECIPROCAL_FRACTION = 32
+_FIELD_COUNT = len(Coefficients._fields)
 _VALUE_COUNT = MAX_SIZE * MAX_SIZE
 
 _allocate_directions = define_stack_allocator(np.int64, _VALUE_COUNT)
@@ -193,7 +194,7 @@ def _update_masters(
 
 
 @compile_kernel(
-    f"UniTuple(i8, 3)(i8, UniTuple(i8, 7), UniTuple(i8, 2), UniTuple(i8, {len(Coefficients._fields)}))"
+    f"UniTuple(i8, 3)(i8, UniTuple(i8, 7), UniTuple(i8, 2), UniTuple(i8, {_FIELD_COUNT}))"
 )
 def update_tile(
     backend: int, addresses: Any, shape: tuple[int, int], fields: Any
