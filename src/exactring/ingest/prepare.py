@@ -19,7 +19,6 @@ from exactring.datasets.parts import PART_NAME_PATTERN
 from exactring.datasets.stored_keys import ExclusionCount
 from exactring.datasets.stored_lineage import TableSnapshot
 from exactring.engines.engine import Engine
-from exactring.engines.parallel import OrderedPool
 from exactring.engines.task_runner import TaskRunner
 from exactring.errors import InputError
 from exactring.ingest.cells.split_hashes import merge_split_hashes
@@ -47,7 +46,6 @@ from exactring.ingest.scan.stage import ScannedInput, scan_input
 from exactring.ingest.sources.listing import Inputs, list_sources
 from exactring.ingest.value_rules import build_value_rules
 from exactring.system.files import create_directory
-from exactring.system.resources import count_available_cores
 
 _TASKS_NAME, _SCRATCH_NAME = "tasks", "scratch"  # in the staging directory
 
@@ -103,8 +101,7 @@ def prepare_dataset(
         runner = TaskRunner(engine, root / _TASKS_NAME, root / CHECKPOINT_NAME, fingerprint)
 
         if not rebuild:
-            with OrderedPool(min(engine.worker_count, count_available_cores())) as pool:
-                check_duplicate_files(sources, options.label, dialect, rules, pool)
+            check_duplicate_files(sources, options.label, dialect, rules, engine)
         schema = parent.schema if parent else None
         with parent.files.explain_missing_columns(compared_names) if parent else nullcontext():
             draft = draft_plan(

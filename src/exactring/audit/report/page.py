@@ -266,6 +266,8 @@ def _build_lineage(facts: Facts) -> Iterator[Element]:
         yield _build_note(
             f"{_CLAIM_NOTE} `rebuild` checks the files' hashes, the options and the exclusions."
         )
+        if tables := [[x.format, x.snapshot_id, x.location] for x in dataset.snapshots]:
+            yield _build_table(["format", "snapshot", "table"], tables)
         yield _build_sources(dataset.sources)
         yield _build("h3", f"Options of `prepare`, in exactring {dataset.exactring_version}")
         settings = (dataset.options | dataset.dialect).items()

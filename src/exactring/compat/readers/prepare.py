@@ -37,6 +37,7 @@ from exactring.datasets.stored_distributions import DISTRIBUTIONS_NAME, encode_d
 from exactring.datasets.stored_exclusions import StoredExclusions
 from exactring.datasets.stored_lineage import CellHashes
 from exactring.datasets.stored_notation import NOTATION_NAME, copy_date_rules, encode_notation
+from exactring.engines.engine import LocalEngine
 from exactring.engines.parallel import OrderedPool
 from exactring.errors import InputError
 from exactring.ingest.dataset_output import STAGED_DATASET_NAME, stage_dataset
@@ -128,7 +129,8 @@ def prepare_dataset(
         SourceHasher(sources if format_version > 1 else ()) as file_hasher,
     ):
         if dialect.reader_version > 3 and original is None:
-            check_duplicate_files(sources, options.label, dialect, rules, pool)
+            with LocalEngine(worker_count) as engine:
+                check_duplicate_files(sources, options.label, dialect, rules, engine)
         directory = root / STAGED_DATASET_NAME
         reused = stored and (stored.preprocessing, stored.notation)
         rebuilt = original and (original.dataset_hash, original.row_form)

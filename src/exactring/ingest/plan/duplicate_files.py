@@ -1,7 +1,6 @@
 """Refusing two input files with the same content, like a.csv beside a.csv.gz or a.parquet."""
 
 import contextlib
-import functools
 import hashlib
 import itertools
 import re
@@ -16,6 +15,7 @@ import pyarrow.parquet as pq
 
 from exactring.datasets.manifest import ColumnKind, ValueRules
 from exactring.datasets.stored_schema import StoredSchema
+from exactring.engines.engine import Engine, count_task_threads
 from exactring.engines.parallel import OrderedPool
 from exactring.errors import InputError
 from exactring.ingest.options import Dialect, normalize_name
@@ -41,22 +41,33 @@ _SAMPLED_COLUMN_COUNT = 3
 _MIN_COPY_ROW_COUNT = 32  # smaller parts of a table may be equal by chance, so their names decide
 
 
+_ColumnHashes = dict[str, tuple[str, str | None]]  # by normalized name: of values and of digits
+
+
 class _ValueHashes(NamedTuple):
     row_count: int
-    columns: dict[str, CellHasher]  # by normalized name
+    columns: _ColumnHashes
     names: set[str]  # of all the file's columns
 
 
+class _Reading(NamedTuple):
+    label: str
+    dialect: Dialect
+    rules: ValueRules
+    float16_names: frozenset[str] = frozenset()
+
+
 def check_duplicate_files(
-    sources: Sequence[Source], label: str, dialect: Dialect, rules: ValueRules, pool: OrderedPool
+    sources: Sequence[Source], label: str, dialect: Dialect, rules: ValueRules, engine: Engine
 ) -> None:
     """Raise InputError if two files of one partition have rows, and equal bytes or values."""
     files = [source for source in sources if source.table is None and not source.snapshot_file]
     files = list(itertools.chain(*_group_files(files, [True] * len(files))))
-    comparison = _RowComparison(label, dialect, rules, pool)
+    reading = _Reading(label, dialect, rules)
+    heads = list(engine.map_tasks(_hash_head, [(reading, file) for file in files]))
     for pairs in (
-        _find_equal_bytes(files, label, dialect, pool),
-        comparison.find_equal_rows(files),
+        _find_equal_bytes(files, [content for content, _ in heads], reading, engine),
+        _find_equal_rows(files, [values for _, values in heads], reading, engine),
     ):
         for first, second in pairs:
             raise InputError(
@@ -74,13 +85,18 @@ def _group_files(files: list[Source], keys: Iterable[Hashable]) -> list[list[Sou
     return [group for group in groups.values() if len(group) > 1]
 
 
+def _hash_head(reading: _Reading, source: Source) -> tuple[bytes | None, _ValueHashes]:
+    content_hash = _hash_content(reading.dialect, False, source)
+    return content_hash, _hash_values(reading, source, _HEAD_ROW_COUNT, [])
+
+
 def _find_equal_bytes(
-    files: list[Source], label: str, dialect: Dialect, pool: OrderedPool
+    files: list[Source], heads: list[bytes | None], reading: _Reading, engine: Engine
 ) -> Iterator[tuple[Source, Source]]:
-    hash_head, hash_all = (functools.partial(_hash_content, dialect, x) for x in (False, True))
-    for candidates in _group_files(files, pool.map_items(hash_head, files)):
-        for first, second, *_ in _group_files(candidates, pool.map_items(hash_all, candidates)):
-            if next(_read_chunks(first, label, dialect, pool), None) is not None:
+    for candidates in _group_files(files, heads):
+        hashes = engine.map_tasks(_hash_content, [(reading.dialect, True, x) for x in candidates])
+        for first, second, *_ in _group_files(candidates, hashes):
+            if next(_read_chunks(reading, first, 1, []), None) is not None:
                 yield first, second
 
 
@@ -98,85 +114,84 @@ def _hash_content(dialect: Dialect, reads_all: bool, source: Source) -> bytes | 
 
 
 def _read_chunks(
-    source: Source, label: str, dialect: Dialect, pool: OrderedPool, names: Sequence[str] = ()
+    reading: _Reading, source: Source, max_row_count: int, names: Sequence[str]
 ) -> Iterator[Chunk]:
     """Read the label and the columns names, also if one is the index of a data frame."""
     request = ReadRequest(
-        required_columns=[label, *names],
+        required_columns=[reading.label, *names],
         ignored_columns=None,
-        label=normalize_name(label),
-        dialect=dialect,
+        label=normalize_name(reading.label),
+        dialect=reading.dialect,
         warn=lambda _: None,
         keeps_invalid_bytes=True,
+        max_batch_row_count=max_row_count,
     )
     # As a key of numbers, each column shows its own decimal mark and order of day and month.
-    kinds: dict[str, ColumnKind] = dict.fromkeys([normalize_name(label), *names], "number")
-    return read_input([source], request, ValueRules(), StoredSchema(), None, pool, kinds)
+    kinds: dict[str, ColumnKind] = dict.fromkeys([normalize_name(reading.label), *names], "number")
+    with OrderedPool(1 if max_row_count <= _HEAD_ROW_COUNT else count_task_threads()) as pool:
+        yield from read_input([source], request, ValueRules(), StoredSchema(), None, pool, kinds)
 
 
-class _RowComparison:
-    def __init__(self, label: str, dialect: Dialect, rules: ValueRules, pool: OrderedPool) -> None:
-        self._label, self._dialect, self._rules, self._pool = label, dialect, rules, pool
-        self._float16_names: set[str] = set()
+def _find_equal_rows(
+    files: list[Source], heads: list[_ValueHashes], reading: _Reading, engine: Engine
+) -> Iterator[tuple[Source, Source]]:
+    """Yield the pairs with equal values. Only files whose first rows agree are read whole."""
+    column_names = {file.name: head.names for file, head in zip(files, heads, strict=True)}
 
-    def find_equal_rows(self, files: list[Source]) -> Iterator[tuple[Source, Source]]:
-        """Yield the pairs with equal values. Only files whose first rows agree are read whole."""
-        heads = {item.name: self._hash_values(item, _HEAD_ROW_COUNT, []) for item in files}
-        keys = (_build_group_key(item, heads[item.name]) for item in files)
-        for candidates in _group_files(files, keys):
-            self._float16_names = {*itertools.chain(*map(_list_float16_names, candidates))}
-            # A copy may lack ignored columns.
-            names = sorted(set.intersection(*(heads[item.name].names for item in candidates)))
-            sampled_names = names[:: -(-len(names) // _SAMPLED_COLUMN_COUNT)]
-            for similar in self._group_by_head(candidates, sampled_names):
-                for group in self._group_by_head(similar, names):
-                    items = [
-                        (item, self._hash_values(item, sys.maxsize, [*heads[item.name].names]))
-                        for item in group
-                    ]
-                    for (first, left), (second, right) in itertools.combinations(items, 2):
-                        if _have_equal_values(left.columns, right.columns):
-                            yield first, second
+    def group_by_head(files: list[Source], names: list[str]) -> list[list[Source]]:
+        items = [(reading, file, _HEAD_ROW_COUNT, names) for file in files]
+        hashes = list(engine.map_tasks(_hash_values, items))
+        return _group_files(files, map(_build_group_key, files, hashes))
 
-    def _group_by_head(self, files: list[Source], names: list[str]) -> list[list[Source]]:
-        heads = (self._hash_values(item, _HEAD_ROW_COUNT, names) for item in files)
-        return _group_files(files, map(_build_group_key, files, heads))
+    for candidates in _group_files(files, map(_build_group_key, files, heads)):
+        float16_names = engine.map_tasks(_list_float16_names, zip(candidates))
+        reading = reading._replace(float16_names=frozenset().union(*float16_names))
+        # A copy may lack ignored columns.
+        names = sorted(set.intersection(*(column_names[file.name] for file in candidates)))
+        for similar in group_by_head(candidates, names[:: -(-len(names) // _SAMPLED_COLUMN_COUNT)]):
+            for group in group_by_head(similar, names):
+                items = [(reading, x, sys.maxsize, [*column_names[x.name]]) for x in group]
+                hashed = zip(group, engine.map_tasks(_hash_values, items), strict=True)
+                for (first, left), (second, right) in itertools.combinations(hashed, 2):
+                    if _have_equal_values(left.columns, right.columns):
+                        yield first, second
 
-    def _hash_values(self, source: Source, max_row_count: int, names: list[str]) -> _ValueHashes:
-        """Hash the label and the columns names.
 
-        Return no columns for an unreadable file, whose reader will name the cause.
-        """
-        hashers: dict[str, CellHasher] = defaultdict(CellHasher)
-        row_count, all_names = 0, set[str]()
-        try:
-            for chunk in _read_chunks(source, self._label, self._dialect, self._pool, names):
-                rows = chunk.take_rows(np.arange(min(chunk.row_count, max_row_count - row_count)))
-                all_names = set(chunk.spellings)
-                selected = {normalize_name(self._label), *names}
-                for name in selected & {*rows.table.column_names}:
-                    cells = _serialize_column(rows.get_column(name, self._rules))
-                    is_float16 = name in self._float16_names
-                    hashers[name].add_cells(_round_to_float16(cells) if is_float16 else cells)
-                if (row_count := row_count + rows.row_count) == max_row_count:
-                    break
-        except InputError:
-            return _ValueHashes(0, {}, set())
-        return _ValueHashes(row_count, hashers, all_names)
+def _hash_values(
+    reading: _Reading, source: Source, max_row_count: int, names: list[str]
+) -> _ValueHashes:
+    """Hash the label and the columns names.
+
+    Return no columns for an unreadable file, whose reader will name the cause.
+    """
+    hashers: dict[str, CellHasher] = defaultdict(CellHasher)
+    row_count, all_names = 0, set[str]()
+    try:
+        for chunk in _read_chunks(reading, source, max_row_count, names):
+            rows = chunk.take_rows(np.arange(min(chunk.row_count, max_row_count - row_count)))
+            all_names = set(chunk.spellings)
+            for name in {normalize_name(reading.label), *names} & {*rows.table.column_names}:
+                cells = _serialize_column(rows.get_column(name, reading.rules))
+                is_float16 = name in reading.float16_names
+                hashers[name].add_cells(_round_to_float16(cells) if is_float16 else cells)
+            if (row_count := row_count + rows.row_count) == max_row_count:
+                break
+    except InputError:
+        return _ValueHashes(0, {}, set())
+    columns = {name: (x.compute_hash(), x.compute_digits_hash()) for name, x in hashers.items()}
+    return _ValueHashes(row_count, columns, all_names)
 
 
 def _build_group_key(source: Source, head: _ValueHashes) -> tuple[str, ...]:
-    hashes = tuple(head.columns[name].compute_hash() for name in sorted(head.columns))
+    hashes = tuple(head.columns[name][0] for name in sorted(head.columns))
     return (*hashes, _get_stem(source)) if 0 < head.row_count < _MIN_COPY_ROW_COUNT else hashes
 
 
-def _have_equal_values(left: dict[str, CellHasher], right: dict[str, CellHasher]) -> bool:
+def _have_equal_values(left: _ColumnHashes, right: _ColumnHashes) -> bool:
     fewer, more = sorted([left, right], key=len)
     return bool(fewer) and all(
-        name in more
-        and hasher.compute_hash() == more[name].compute_hash()
-        and len({hasher.compute_digits_hash(), more[name].compute_digits_hash()} - {None}) < 2
-        for name, hasher in fewer.items()
+        name in more and values == more[name][0] and len({digits, more[name][1]} - {None}) < 2
+        for name, (values, digits) in fewer.items()
     )
 
 

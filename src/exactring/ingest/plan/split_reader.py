@@ -58,6 +58,7 @@ def read_included_rows(
 ) -> Iterator[Chunk]:
     """Yield each chunk of a split without its excluded rows, and with at least these columns."""
     split, request = plan.splits[index], plan.build_request()
+    request = replace(request, max_batch_row_count=max_batch_row_count)
     if get_reader(plan.sources[split.source_index]).is_columnar:
         required = {*names, *plan.roles.keys, *plan.roles.compared, *filter(None, [plan.label])}
         request = replace(
@@ -65,7 +66,6 @@ def read_included_rows(
             required_columns=sorted(required),
             ignored_columns=None,
             dialect=replace(plan.dialect, footer_rows=0),
-            max_batch_row_count=max_batch_row_count,
         )
     for chunk in read_chunks(plan, split, request):
         yield chunk.take_rows(np.flatnonzero(select_rows(chunk))) if select_rows else chunk

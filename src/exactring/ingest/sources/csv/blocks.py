@@ -195,13 +195,23 @@ def cut_block(block: Block, separator: str, byte_count: int) -> Block:
 
 
 def split_blocks(
-    stream: pa.NativeFile, start: Block, separator: str, source_name: str, ends_file: bool = True
+    stream: pa.NativeFile,
+    start: Block,
+    separator: str,
+    source_name: str,
+    ends_file: bool = True,
+    starts_small: bool = False,
 ) -> Iterator[Block]:
-    """Yield the records of start.content, already read from stream, and of all that follows."""
+    """Yield the records of start.content, already read from stream, and of all that follows.
+
+    starts_small is for a caller that may need only the first rows.
+    """
+    read_size = BLOCK_BYTES // 32 + 1 if starts_small else BLOCK_BYTES
     remainder, line = start.content, start.first_line
     is_last = follows_blank_line = False
     while not is_last:
-        content = allocate_array((len(remainder) + BLOCK_BYTES + 2,), np.uint8)
+        content = allocate_array((len(remainder) + read_size + 2,), np.uint8)
+        read_size = min(2 * read_size, BLOCK_BYTES)
         content[: len(remainder)] = remainder
         size = len(remainder) + _fill_buffer(stream, content[len(remainder) : -2])
         if is_last := size < len(content) - 2:

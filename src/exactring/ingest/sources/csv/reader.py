@@ -87,7 +87,10 @@ def split_csv_source(
             parser.set_sample(head.rest)
             stream = stack.enter_context(open_byte_range(source, *byte_range[:2]))
             start, ends_file = Block(start.content[:0], byte_range.first_line), byte_range.ends_file
-        for block in split_blocks(stream, start, header.separator, source.name, ends_file):
+        starts_small = request.max_batch_row_count is not None
+        for block in split_blocks(
+            stream, start, header.separator, source.name, ends_file, starts_small
+        ):
             is_first = block.first_line == head.rest.first_line
             for part in parser.split_first_block(block) if is_first else [block]:
                 yield functools.partial(parser.parse_block, part)
