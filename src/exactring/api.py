@@ -78,11 +78,13 @@ def prepare(
     dialect: Dialect | None = None,
     snapshot: int | str | None = None,
     workers: int | None = None,
+    scheduler: str | None = None,
 ) -> PrepareResult:
     """Encode inputs as a dataset. label is the label column's name, or all the column options.
 
     inputs is a path, an Arrow table or a data frame, or a sequence of those. snapshot is the
-    version of the Delta Lake table or the snapshot ID of the Iceberg table among them.
+    version of the Delta Lake table or the snapshot ID of the Iceberg table among them. scheduler
+    is the address of a Dask cluster, which then runs the tasks.
     """
     options = PrepareOptions(label=label) if isinstance(label, str) else label
     return prepare_dataset(
@@ -91,6 +93,7 @@ def prepare(
         options,
         dialect,
         convert_to_builtin(workers),
+        scheduler=scheduler,
     )
 
 

@@ -88,7 +88,7 @@ def test_a_late_task_uploads_nothing(server, output):
     kinds = []
     server.inject_fault = lambda request: kinds.append(request.kind)
     run_encode_task(plan, ROWS, 400, 900)
-    assert set(kinds) == {"HEAD", "GET"}
+    assert set(kinds) == {"HEAD"}
 
 
 def test_another_dataset_is_refused_and_leaves_no_parts(output):

@@ -10,6 +10,7 @@ from exactring.compat.readers.rebuild import FrozenVerifier, list_frozen_attempt
 from exactring.datasets.manifest import Manifest, read_manifest
 from exactring.datasets.stored_exclusions import StoredExclusions, read_bundle_exclusions
 from exactring.datasets.stored_lineage import LINEAGE_NAME, DatasetLineage, SourceRecord
+from exactring.engines.engine import EngineUsageError
 from exactring.errors import InputError, MismatchError
 from exactring.ingest.dataset_output import check_dataset_output
 from exactring.ingest.options import Dialect
@@ -41,6 +42,7 @@ def rebuild_dataset(
     worker_count: int | None = None,
     *,
     snapshot: int | str | None = None,
+    scheduler: str | None = None,
 ) -> RebuildResult:
     """Repeat the `prepare` of the bundle's lineage, on the files of inputs that have its hashes.
 
@@ -60,7 +62,7 @@ def rebuild_dataset(
         if edited and (is_incomplete or not (is_editable and any(x.source for x in pairing))):
             messages.append(_describe_absent(lineage, edited))
             continue
-        result = _try_pairing(claims, pairing, output_directory, worker_count)
+        result = _try_pairing(claims, pairing, output_directory, worker_count, scheduler)
         if isinstance(result, RebuildResult):
             return result
         if isinstance(result.error, InputError) and not edited:
@@ -79,7 +81,11 @@ def rebuild_dataset(
 
 
 def _try_pairing(
-    claims: Claims, pairing: Pairing, output_directory: Path, worker_count: int | None
+    claims: Claims,
+    pairing: Pairing,
+    output_directory: Path,
+    worker_count: int | None,
+    scheduler: str | None,
 ) -> RebuildResult | _Failure:
     sources, failures = [item.source for item in pairing if item.source], []
     attempts: Iterator[tuple[Dialect, RebuildVerifier | FrozenVerifier]] = (
@@ -95,7 +101,13 @@ def _try_pairing(
         original = verifier.original if isinstance(verifier, FrozenVerifier) else verifier
         try:
             result = prepare_dataset(
-                sources, output_directory, claims.options, dialect, worker_count, original
+                sources,
+                output_directory,
+                claims.options,
+                dialect,
+                worker_count,
+                original,
+                scheduler,
             )
         except (InputError, MismatchError) as error:
             failures.append(_classify_error(error, verifier.is_finished))
@@ -109,7 +121,7 @@ def _classify_error(error: Exception, has_dataset_hash: bool) -> _Failure:
     """Raises error if no other attempt can help, or if it says nothing about the rows."""
     is_unreadable = isinstance(error.__cause__, OSError | NotImplementedError)
     is_unwritable = isinstance(error, InputError) and has_dataset_hash
-    if isinstance(error, FalseLineageError) or is_unreadable or is_unwritable:
+    if isinstance(error, FalseLineageError | EngineUsageError) or is_unreadable or is_unwritable:
         raise error
     return _Failure(error, has_dataset_hash)
 

@@ -127,12 +127,15 @@ def run_rebuild(
         int | None, Option("--workers", metavar="N", help="Threads; default: up to 16.")
     ] = None,
     snapshot: SnapshotOption = None,
+    scheduler: options.SchedulerOption = None,
     as_json: options.JsonOption = False,
 ) -> None:
     """Prepare a bundle's dataset again from its source files, with the recorded options."""
     from exactring.audit.rebuild import rebuild_dataset
 
-    result = rebuild_dataset(bundle, inputs, output_directory, worker_count, snapshot=snapshot)
+    result = rebuild_dataset(
+        bundle, inputs, output_directory, worker_count, snapshot=snapshot, scheduler=scheduler
+    )
     summary = {
         "record_count": result.manifest.record_count,
         "dataset_hash": result.dataset_hash,

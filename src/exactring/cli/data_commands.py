@@ -11,7 +11,7 @@ from typing import TYPE_CHECKING, Annotated, Any, cast
 from typer import Argument, Option
 
 from exactring.cli.imports import shorten_imports
-from exactring.cli.options import JobArgument, JsonOption
+from exactring.cli.options import JobArgument, JsonOption, SchedulerOption
 from exactring.cli.output import print_json
 from exactring.compat.reader_options import unquotes_exclusion_files
 from exactring.datasets.manifest import RESERVED_CATEGORY_COUNT, PercentMode
@@ -179,6 +179,7 @@ def run_prepare(
     workers: Annotated[
         int | None, _declare_option("--workers", "N", "Threads; default: up to 16.")
     ] = None,
+    scheduler: SchedulerOption = None,
     as_json: JsonOption = False,
 ) -> None:
     """Encode files or tables as a dataset, and print the inferred column types."""
@@ -220,7 +221,8 @@ def run_prepare(
         from exactring.ingest.sources.listing import select_snapshot
 
     inputs = select_snapshot(inputs, snapshot)
-    _print_dataset(prepare_dataset(inputs, output, options, dialect, workers), as_json)
+    result = prepare_dataset(inputs, output, options, dialect, workers, scheduler=scheduler)
+    _print_dataset(result, as_json)
 
 
 def run_samples(

@@ -17,6 +17,9 @@ RunDirectoryOption = Annotated[
     Path, Option("--run-dir", metavar="DIR", help="Holds the run's state; created if absent.")
 ]
 JsonOption = Annotated[bool, Option("--json", help="Print JSON alone on standard output.")]
+SchedulerOption = Annotated[
+    str | None, Option("--scheduler", metavar="ADDRESS", help="Run on this Dask cluster.")
+]
 CredentialsOption = Annotated[
     Path | None, Option("--credentials", metavar="DIR", help="The output of `credentials`.")
 ]

@@ -15,8 +15,9 @@ from exactring.datasets.manifest import Manifest, read_manifest
 from exactring.datasets.package import read_dataset_package
 from exactring.datasets.stored_notation import read_notation
 from exactring.datasets.stored_schema import SCHEMA_NAME, StoredSchema, read_schema
-from exactring.engines.engine import LocalEngine
+from exactring.engines.engine import EngineUsageError
 from exactring.engines.parallel import OrderedPool
+from exactring.engines.selection import open_engine
 from exactring.errors import InputError
 from exactring.ingest import prepare
 from exactring.ingest.encode.encoder import get_feature_kinds
@@ -37,19 +38,26 @@ def prepare_dataset(
     dialect: Dialect | None = None,
     worker_count: int | None = None,
     original: OriginalDataset | RebuildVerifier | None = None,
+    scheduler: str | None = None,
 ) -> prepare.PrepareResult:
     """Encode inputs with the reader that dialect and options.format_version select."""
     dialect = _choose_reader(resolve_dialect(dialect, options), options.format_version)
     if dialect.reader_version <= LAST_READER_VERSION:
         from exactring.compat.readers import prepare as frozen_prepare
 
+        if scheduler is not None:
+            raise EngineUsageError(
+                f"--scheduler needs reader version {LAST_READER_VERSION + 1} and dataset format "
+                f"{LAST_FORMAT_VERSION + 1}, but this dataset has reader version "
+                f"{dialect.reader_version}; run the command without it"
+            )
         assert not isinstance(original, RebuildVerifier)
         return frozen_prepare.prepare_dataset(
             inputs, output_directory, options, dialect, worker_count, original
         )
     assert not isinstance(original, OriginalDataset)
     parent = open_parent(parse_path(options.preprocessing)) if options.preprocessing else None
-    with LocalEngine(worker_count) as engine:
+    with open_engine(scheduler, worker_count) as engine:
         output = parse_path(output_directory)
         return prepare.prepare_dataset(inputs, output, options, dialect, engine, parent, original)
 

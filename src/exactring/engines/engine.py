@@ -9,9 +9,11 @@ from collections import deque
 from collections.abc import Callable, Generator, Hashable, Iterable, Sequence
 from concurrent.futures import CancelledError, Executor, Future, wait
 from contextvars import ContextVar
+from pathlib import Path
 from typing import Any, NamedTuple, Self, TypeVar
 
 from exactring.engines.parallel import OrderedPool
+from exactring.errors import ExactringError, InputError
 from exactring.system.background import ThreadExecutor
 
 Item = TypeVar("Item")
@@ -22,8 +24,18 @@ _MAX_SHARED_VALUE_COUNT = 8
 _MAX_BUSY_THREAD_COUNT = 12  # further threads mostly wait for the interpreter lock
 
 
+class ClusterError(ExactringError):
+    """A Dask cluster has failed. That says nothing about the input, so the command can resume."""
+
+
+class EngineUsageError(InputError):
+    """The command cannot run on this engine, whatever its rows are."""
+
+
 class Engine:
     """Runs tasks on executor, which has worker_count workers and is shut down by close."""
+
+    is_distributed = False  # whether tasks may run on other machines
 
     def __init__(self, executor: Executor, worker_count: int) -> None:
         self._executor, self.worker_count = executor, worker_count
@@ -37,12 +49,21 @@ class Engine:
     def close(self) -> None:
         self._executor.shutdown(cancel_futures=True)
 
+    def check_paths(self, paths: Iterable[Path]) -> None:
+        """Raise InputError unless all workers see these absolute paths, or they are in a store."""
+
+    def set_exchange_directory(self, directory: Path) -> None:
+        """Name the directory for share_file, which the caller creates and deletes."""
+
+    def share_file(self, path: Path) -> None:
+        """Let later tasks read this local file, through shared_files.fetch_shared_file(path)."""
+
     def map_tasks(
         self, function: Callable[..., Result], arguments: Iterable[Sequence[Any]]
     ) -> Generator[Result, None, None]:
         """Yield function(*item) for each item of arguments. Exceptions keep that order too.
 
-        No task is running once the generator has ended or is closed.
+        Unless is_distributed, no task is running once the generator has ended or is closed.
         """
         return self._map_calls(function, arguments, lambda: None)
 
@@ -77,14 +98,17 @@ class _SharedValues:
         self._lock = threading.RLock()
         self._values: dict[Hashable, Any] = {}
 
+    def clear_values(self) -> None:
+        self._values = {}
+
     def load_value(self, function: Callable[..., Result], *arguments: Hashable) -> Result:
         key = function, arguments
         with self._lock:
-            if key not in self._values:
-                if len(self._values) == _MAX_SHARED_VALUE_COUNT:
-                    del self._values[next(iter(self._values))]
-                self._values[key] = function(*arguments)
-            value: Result = self._values[key]
+            if key not in (values := self._values):
+                if len(values) >= _MAX_SHARED_VALUE_COUNT:
+                    del values[next(iter(values))]
+                values[key] = function(*arguments)
+            value: Result = values[key]
             return value
 
 
@@ -192,3 +216,8 @@ def load_shared(function: Callable[..., Result], *arguments: Hashable) -> Result
     The arguments must determine the result, so a path needs the hash of its content.
     """
     return _current_values.get(_process_values).load_value(function, *arguments)
+
+
+def clear_shared_values() -> None:
+    """Free the results of load_shared in a worker that outlives its command."""
+    _process_values.clear_values()

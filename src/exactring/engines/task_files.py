@@ -1,7 +1,7 @@
 """The file in which a task leaves its bulk data: lists of arrays, grouped in named sections.
 
 The file ends with its own index and appears by a rename. So a repeated task may replace it at any
-time, and a reader sees one complete version.
+time, and a reader sees one complete version. task_objects.py has its form in an object store.
 """
 
 import itertools
@@ -12,18 +12,22 @@ from collections import deque
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from pathlib import Path
-from typing import Any, BinaryIO
+from typing import BinaryIO
 
 import msgspec
 import numpy as np
 import pyarrow as pa
 from numpy.typing import NDArray
 
+from exactring.engines.parallel import OrderedPool
+from exactring.engines.shared_files import cache_on_machine, worker_files
+from exactring.engines.task_objects import Arrays as Arrays
+from exactring.engines.task_objects import TaskObjectReader, upload_sections
+from exactring.object_store import S3Path
 from exactring.system.files import TEMPORARY_SUFFIX, open_output
 
-Arrays = Sequence[NDArray[Any]]
-
 _ALIGNMENT_BYTES = 8
+_DOWNLOAD_THREAD_COUNT = 8
 _MAX_BUFFER_COUNT = os.sysconf("SC_IOV_MAX")
 
 
@@ -127,8 +131,38 @@ def open_task_file(path: Path) -> Iterator[TaskFileReader]:
         yield TaskFileReader(file)
 
 
-def read_sections(paths: Sequence[Path], name: str) -> Iterator[Arrays]:
-    """Yield the entries of the section name in each of the task files paths."""
+def upload_task_file(source: Path, target: S3Path) -> None:
+    """Leaves a temporary file beside source."""
+    with open_task_file(source) as reader:
+        sections = ((name, reader.read_section(name)) for name in reader.list_sections())
+        upload_sections(sections, source.with_suffix(TEMPORARY_SUFFIX), target)
+
+
+def read_sections(paths: Sequence[Path], *names: str) -> Iterator[Arrays]:
+    """Yield the entries of the sections names in each of the task files or objects paths."""
+
+    def download_sections(path: Path) -> list[Arrays]:
+        assert isinstance(path, S3Path)
+        reader = TaskObjectReader(path)
+        return [entry for name in names for entry in reader.read_section(name)]
+
+    if paths and isinstance(paths[0], S3Path):
+        with OrderedPool(_DOWNLOAD_THREAD_COUNT) as pool:
+            yield from itertools.chain.from_iterable(pool.map_items(download_sections, paths))
+        return
     for path in paths:
         with open_task_file(path) as reader:
-            yield from reader.read_section(name)
+            for name in names:
+                yield from reader.read_section(name)
+
+
+def read_shared_entry(path: Path, name: str) -> Arrays:
+    """Return the one entry of a section that all tasks read. Each machine downloads it once."""
+
+    def copy_section(target: Path) -> None:
+        with write_task_file(target) as writer:
+            writer.add_entries({name: next(read_sections([path], name))})
+
+    is_remote = isinstance(path, S3Path) and worker_files.get() is not None
+    local_path = cache_on_machine(f"{path} {name}", copy_section) if is_remote else path
+    return next(read_sections([local_path], name))

@@ -18,6 +18,9 @@ import msgspec
 
 from exactring.engines.engine import Engine
 from exactring.engines.serialization import decode_value, encode_value, hash_value
+from exactring.engines.shared_files import create_task_directory
+from exactring.engines.task_files import upload_task_file
+from exactring.object_store import S3Path
 from exactring.system.decoding import DECODE_ERRORS
 from exactring.system.files import create_directory, hash_file, sync_directory, write_durably
 
@@ -26,6 +29,7 @@ Result = TypeVar("Result")
 # The interval is a quarter of the time so far, so a short command pays for few checkpoints.
 MIN_INTERVAL_S, MAX_INTERVAL_S = 4.0, 60.0
 _DIGEST_BYTES = 32
+_DELETION_BATCH_SIZE = 32
 
 
 class Task(NamedTuple):
@@ -42,17 +46,27 @@ class _Checkpoint(msgspec.Struct):
     fingerprint: str
     result_hashes: list[str] = []  # each names a file with a line for each of some tasks
     file_hashes: dict[str, str] = {}
+    object_names: set[str] = set()  # of the tasks' files in an object store
 
 
 class TaskRunner:
     """Keeps the tasks' files in directory, and those of a checkpoint only if it has fingerprint.
 
-    Without a fingerprint it saves no checkpoint.
+    Without a fingerprint it saves no checkpoint. The workers of a distributed engine must see
+    directory, unless store_directory is given for the tasks' files. The caller deletes both.
     """
 
     def __init__(
-        self, engine: Engine, directory: Path, checkpoint_path: Path, fingerprint: str | None
+        self,
+        engine: Engine,
+        directory: Path,
+        checkpoint_path: Path,
+        fingerprint: str | None,
+        store_directory: S3Path | None = None,
     ) -> None:
+        if fingerprint and store_directory:
+            fingerprint = hash_value((fingerprint, str(store_directory)))
+        self._file_directory = store_directory or directory
         self.engine, self._directory, self._checkpoint_path = engine, directory, checkpoint_path
         self._start_s = self._saved_s = time.monotonic()
         self._results: dict[str, Any] = {}
@@ -68,7 +82,8 @@ class TaskRunner:
                 sync_directory(checkpoint_path.parent)
         kept_names = {*self._checkpoint.result_hashes, *self._checkpoint.file_hashes}
         for name in {*os.listdir(directory)} - kept_names:
-            (directory / name).unlink()
+            (directory / name).unlink(missing_ok=True)  # a killed client's task may still run
+        engine.set_exchange_directory(self._file_directory)
 
     def run_tasks(
         self,
@@ -79,6 +94,7 @@ class TaskRunner:
     ) -> Generator[Completed[Result], None, None]:
         """Yield function(path, *task.arguments) in order. path is free for the task's file.
 
+        path is always local. Later tasks pass Completed.path to read_sections.
         A checkpoint's result is decoded by the return annotation, and used if it is_intact.
         """
         stage_hash = hash_value((self._checkpoint.fingerprint, function.__name__, stage_identity))
@@ -87,28 +103,36 @@ class TaskRunner:
             result = decode_value(self._stored.pop(key), typing.get_type_hints(function)["return"])
             if is_intact(result):
                 self._results[key] = result
-                self.restored_paths.add(self._directory / key)
+                self.restored_paths.add(self._file_directory / key)
         arguments = [
-            (self._directory / key, *task.arguments)
+            (function, self._file_directory / key, *task.arguments)
             for key, task in zip(keys, tasks, strict=True)
             if key not in self._results
         ]
-        with closing(self.engine.map_tasks(function, arguments)) as results:
+        with closing(self.engine.map_tasks(_run_task, arguments)) as results:
             for key in keys:
                 if key not in self._results:
-                    self._results[key] = next(results)
+                    self._results[key], has_object = next(results)
+                    if has_object:
+                        self._checkpoint.object_names.add(key)
                     self._unsaved_keys.append(key)
                     if is_checkpoint_due(self._start_s, self._saved_s):
                         self._save_checkpoint()
-                yield Completed(self._results[key], self._directory / key)
+                yield Completed(self._results[key], self._file_directory / key)
 
     def delete_files(self, paths: Sequence[Path]) -> None:
         """Delete the files of tasks. Every task that reads one of them must have run."""
         hashes = [self._checkpoint.file_hashes.pop(path.name, None) for path in paths]
-        if any(hashes):
+        objects = [path for path in paths if path.name in self._checkpoint.object_names]
+        self._checkpoint.object_names -= {path.name for path in objects}
+        if any(hashes) or (objects and self._checkpoint.result_hashes):
             self._save_checkpoint(frozenset(paths))
-        for path in paths:
-            path.unlink(missing_ok=True)
+        if isinstance(self._file_directory, S3Path):
+            starts = range(0, len(objects), _DELETION_BATCH_SIZE)
+            batches = [(objects[start:][:_DELETION_BATCH_SIZE],) for start in starts]
+            list(self.engine.map_tasks(_delete_files, batches))
+        else:
+            _delete_files(paths)
 
     def _save_checkpoint(self, skipped_paths: frozenset[Path] = frozenset()) -> None:
         checkpoint, keys, self._unsaved_keys = self._checkpoint, self._unsaved_keys, []
@@ -131,6 +155,8 @@ class TaskRunner:
         hashes = {name: hash_file(self._directory / name) for name in checkpoint.file_hashes}
         if (checkpoint.fingerprint, checkpoint.file_hashes) != (fingerprint, hashes):
             raise ValueError(f"{self._checkpoint_path} is of another command or of other files")
+        if checkpoint.object_names - {path.name for path in self._file_directory.iterdir()}:
+            raise ValueError(f"{self._file_directory} lacks files of {self._checkpoint_path}")
         for name in checkpoint.result_hashes:
             lines = (self._directory / name).read_bytes()
             if hashlib.sha256(lines).hexdigest() != name:
@@ -138,6 +164,22 @@ class TaskRunner:
             for key, _, result in (line.partition(b" ") for line in lines.splitlines()):
                 results[key.decode()] = result
         return checkpoint, results
+
+
+def _run_task(function: Callable[..., Result], path: Path, *arguments: Any) -> tuple[Result, bool]:
+    """Also returns whether the task's file was uploaded."""
+    if not isinstance(path, S3Path):
+        return function(path, *arguments), False
+    with create_task_directory() as directory:
+        result = function(local_path := directory / path.name, *arguments)
+        if has_file := local_path.exists():
+            upload_task_file(local_path, path)
+        return result, has_file
+
+
+def _delete_files(paths: Sequence[Path]) -> None:
+    for path in paths:
+        path.unlink(missing_ok=True)
 
 
 def is_checkpoint_due(start_s: float, saved_s: float) -> bool:

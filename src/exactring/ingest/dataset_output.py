@@ -5,8 +5,8 @@ import os
 import re
 import shutil
 import tempfile
-from collections.abc import Iterator, Set
-from contextlib import closing, contextmanager
+from collections.abc import Callable, Iterator, Sequence, Set
+from contextlib import closing, contextmanager, suppress
 from pathlib import Path
 
 from exactring.datasets.bundle_files import check_outside_bundles
@@ -18,6 +18,8 @@ from exactring.datasets.output_directories import (
     needs_inner_staging,
 )
 from exactring.datasets.parts import PART_NAME_PATTERN, PARTS_NAME, list_part_names
+from exactring.engines.engine import ClusterError
+from exactring.engines.parallel import OrderedPool
 from exactring.errors import InputError
 from exactring.ingest.part_owners import PartOwner, assign_part_owner, delete_uncommitted_parts
 from exactring.object_store import S3Path, StoreUnavailableError
@@ -28,7 +30,10 @@ from exactring.system.locks import DirectoryLock
 
 STAGED_DATASET_NAME = "dataset"
 CHECKPOINT_NAME = "checkpoint"  # in the staging directory, once it has work to resume
-_IO_ERRORS = OSError, StoreUnavailableError
+_TASKS_NAME = ".exactring-tasks"  # in an output in an object store, until it is complete
+_DELETION_THREAD_COUNT = 8
+_IO_ERRORS = OSError, StoreUnavailableError, ClusterError
+TaskUpload = Callable[[DirectoryUpload], Set[str]]  # returns the names of its files
 _DATASET_FILE_NAME = re.compile(
     r"(records|index)\.bin|(vocabulary|keys)-\d+\.txt|keys-\d+\.index"
     r"|(notation|schema|lineage|distributions|exclusions|parts|checksums)\.json"
@@ -38,11 +43,12 @@ _PART_NAME = re.compile(PART_NAME_PATTERN)
 
 
 @contextmanager
-def stage_dataset(output: Path) -> Iterator[Path]:
+def stage_dataset(output: Path, task_uploads: Sequence[TaskUpload] = ()) -> Iterator[Path]:
     """Yield a local directory, whose STAGED_DATASET_NAME becomes output without an exception.
 
     The directory may have the files of an interrupted command.
-    If output holds the same dataset, its files, which may be damaged, are replaced.
+    If output holds the same dataset, its files, which may be damaged, are replaced. Each of
+    task_uploads, which the caller may extend meanwhile, adds files to an object store.
     """
     target = output.resolve()
     try:
@@ -52,11 +58,13 @@ def stage_dataset(output: Path) -> Iterator[Path]:
                 owner = assign_part_owner(root, output.resolve())
                 try:
                     yield root
-                    _upload_dataset(root / STAGED_DATASET_NAME, output, owner)
+                    _upload_dataset(root / STAGED_DATASET_NAME, output, owner, task_uploads)
                 except Exception as error:
                     if not is_io_error(error):  # else a delayed request may still commit them
                         delete_uncommitted_parts(owner, output.resolve())
+                        _delete_task_objects(get_task_directory(output, owner))
                     raise
+                _delete_task_objects(output.resolve() / _TASKS_NAME)  # also of abandoned commands
             else:
                 yield root
                 _move_dataset(root / STAGED_DATASET_NAME, output)
@@ -67,6 +75,17 @@ def stage_dataset(output: Path) -> Iterator[Path]:
 def get_part_directory(output: Path, staging_root: Path) -> Path:
     """Return where tasks store parts. For an object store that is output itself."""
     return output.resolve() if isinstance(output, S3Path) else staging_root / STAGED_DATASET_NAME
+
+
+def get_task_directory(output: S3Path, owner: PartOwner) -> S3Path:
+    """Return where the tasks of a distributed engine exchange their files."""
+    return output.resolve() / _TASKS_NAME / owner.name_prefix
+
+
+def _delete_task_objects(directory: S3Path) -> None:
+    """Ignores errors of the store: the next commit deletes the remaining objects."""
+    with suppress(InputError, *_IO_ERRORS), OrderedPool(_DELETION_THREAD_COUNT) as pool:
+        list(pool.map_items(S3Path.unlink, filter(S3Path.is_file, directory.rglob("*"))))
 
 
 def is_io_error(error: BaseException) -> bool:
@@ -104,7 +123,9 @@ def _delete_other_files(directory: Path, pattern: re.Pattern[str], kept_names: S
             path.unlink()
 
 
-def _upload_dataset(staging: Path, output: S3Path, owner: PartOwner) -> None:
+def _upload_dataset(
+    staging: Path, output: S3Path, owner: PartOwner, task_uploads: Sequence[TaskUpload]
+) -> None:
     target = output.resolve()
     _check_existing_dataset(output, staging)
     upload = DirectoryUpload(staging, target, INDEX_NAME, MANIFEST_NAME, _DATASET_FILE_NAME)
@@ -115,7 +136,7 @@ def _upload_dataset(staging: Path, output: S3Path, owner: PartOwner) -> None:
     _delete_other_files(staging, _PART_NAME, part_names)
     # Listed before the commit, so that they include no part of a command that starts after it.
     unused_names = upload.list_objects(_PART_NAME) - part_names
-    upload.upload_files(part_names)
+    upload.upload_files(part_names, {name for call in task_uploads for name in call(upload)})
     upload.delete_objects(unused_names)
 
 
@@ -155,7 +176,7 @@ def _has_other_content(target: Path) -> bool:
     paths = list(target.iterdir()) if isinstance(target, S3Path) else list_content(target)
     if isinstance(target, S3Path) or (target / INNER_STAGING_NAME).is_dir():
         names = (path.name for path in paths if not _PART_NAME.fullmatch(path.name))
-        return not all(map(_DATASET_FILE_NAME.fullmatch, names))
+        return not all(map(_DATASET_FILE_NAME.fullmatch, {*names} - {_TASKS_NAME}))
     return bool(paths)
 
 

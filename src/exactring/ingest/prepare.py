@@ -5,6 +5,7 @@ that grows with the rows; this process only merges their summaries.
 """
 
 import dataclasses
+import functools
 import re
 import shutil
 from contextlib import nullcontext
@@ -22,11 +23,18 @@ from exactring.engines.engine import Engine
 from exactring.engines.task_runner import TaskRunner
 from exactring.errors import InputError
 from exactring.ingest.cells.split_hashes import merge_split_hashes
-from exactring.ingest.dataset_output import CHECKPOINT_NAME, STAGED_DATASET_NAME, stage_dataset
+from exactring.ingest.dataset_output import (
+    CHECKPOINT_NAME,
+    STAGED_DATASET_NAME,
+    TaskUpload,
+    get_task_directory,
+    stage_dataset,
+)
 from exactring.ingest.encode.commit import write_records
 from exactring.ingest.encode.part_writer import FORMAT_VERSION, PartPlan
 from exactring.ingest.fingerprint import compute_fingerprint
 from exactring.ingest.fit.stage import fit_preprocessing
+from exactring.ingest.fit.vocabularies.stage import store_vocabulary_files
 from exactring.ingest.keys.accounting import (
     account_exclusions,
     copy_dataset_exclusions,
@@ -42,9 +50,13 @@ from exactring.ingest.plan.draft import draft_plan
 from exactring.ingest.plan.duplicate_files import check_duplicate_files
 from exactring.ingest.plan.kinds import report_inferences
 from exactring.ingest.rebuild.verifier import RebuildVerifier
+from exactring.ingest.scan.downloads import DownloadLog
 from exactring.ingest.scan.stage import ScannedInput, scan_input
-from exactring.ingest.sources.listing import Inputs, list_sources
+from exactring.ingest.sources.listing import Inputs, Source, list_sources
+from exactring.ingest.sources.worker_paths import locate_sources
 from exactring.ingest.value_rules import build_value_rules
+from exactring.object_store import S3Path
+from exactring.object_store.block_downloads import DamagedDownloadError
 from exactring.system.files import create_directory
 
 _TASKS_NAME, _SCRATCH_NAME = "tasks", "scratch"  # in the staging directory
@@ -78,12 +90,35 @@ def prepare_dataset(
     its excluded records replace all exclusions, and its checks those of the input.
     """
     warnings: set[str] = set()
-    warn, sources = warnings.add, list_sources(inputs, warnings.add)
+    sources = locate_sources(list_sources(inputs, warnings.add), engine)
+    if engine.is_distributed:
+        output = output.absolute()
+    run_stages = functools.partial(
+        _run_stages, sources, output, options, dialect, engine, parent, rebuild
+    )
+    try:
+        return run_stages({*warnings}, DownloadLog())
+    except DamagedDownloadError:
+        return run_stages(warnings, DownloadLog(downloads_twice=True))
+
+
+def _run_stages(
+    sources: list[Source],
+    output: Path,
+    options: PrepareOptions,
+    dialect: Dialect,
+    engine: Engine,
+    parent: ParentPackage | None,
+    rebuild: RebuildVerifier | None,
+    warnings: set[str],
+    downloads: DownloadLog,
+) -> PrepareResult:
+    warn, task_uploads = warnings.add, list[TaskUpload]()
     options = dataclasses.replace(options, format_version=FORMAT_VERSION)
     options, rules = (
         parent.adopt_options(options) if parent else (options, build_value_rules(options))
     )
-    with stage_dataset(output) as root:
+    with stage_dataset(output, task_uploads) as root, downloads.confirm_errors(engine):
         directory, scratch_directory = _reset_staging(root)
         locator, carried = None, None
         if rebuild:
@@ -98,8 +133,15 @@ def prepare_dataset(
         )
         original = rebuild and (rebuild.claims.lineage.dataset_hash, rebuild.locator[1:])
         fingerprint = compute_fingerprint(sources, (options, dialect, inherited, original))
-        runner = TaskRunner(engine, root / _TASKS_NAME, root / CHECKPOINT_NAME, fingerprint)
+        owner, store_directory = read_part_owner(root), None
+        if engine.is_distributed and isinstance(output, S3Path):
+            store_directory = get_task_directory(output, owner)
+        runner = TaskRunner(
+            engine, root / _TASKS_NAME, root / CHECKPOINT_NAME, fingerprint, store_directory
+        )
 
+        if parent:
+            parent.vocabularies.share_files(engine)
         if not rebuild:
             check_duplicate_files(sources, options.label, dialect, rules, engine)
         schema = parent.schema if parent else None
@@ -117,7 +159,9 @@ def prepare_dataset(
                 keeps_blank_rows=bool(locator and locator.keeps_blank_rows),
             )
 
-        scanned = scan_input(runner, draft, options, parent, carried, scratch_directory, locator)
+        scanned = scan_input(
+            runner, draft, options, parent, carried, scratch_directory, downloads, locator
+        )
         _check_record_counts(scanned, options)
         read_plan, key_plan = scanned.plan.read_plan, scanned.plan.key_plan
         warnings.update(*(scan.result.warnings for scan in scanned.scans))
@@ -133,13 +177,18 @@ def prepare_dataset(
         fitted = fit_preprocessing(runner, scanned, options, parent, account, warn)
         runner.delete_files([x.path for x in scanned.scans] + [x.path for x in scanned.totals])
 
-        record_count, prefix = scanned.count_records(), read_part_owner(root).name_prefix
+        record_count, prefix = scanned.count_records(), owner.name_prefix
         part_plan = PartPlan(output, root, fitted.preprocessing, record_count, key_types, prefix)
         profile = parent.files.profile if parent and not rebuild else None
         manifest, restored_count = write_records(
             runner, scanned, fitted, part_plan, options, profile, warn
         )
 
+        vocabulary_paths = [item.path for item in fitted.vocabularies]
+        if store_directory:
+            task_uploads.append(functools.partial(store_vocabulary_files, engine, vocabulary_paths))
+        else:
+            store_vocabulary_files(engine, vocabulary_paths, directory)
         dataset_hash = hash_manifest(manifest)
         lineage = build_lineage(dataset_hash, hashes.sources, options, dialect)
         lineage = replace(lineage, snapshots=list_snapshots(sources))

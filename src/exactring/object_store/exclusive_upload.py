@@ -48,6 +48,15 @@ def upload_immutable_file(path: S3Path, source: Path) -> None:
         _upload_conditionally(path, source, uuid.uuid4().hex, check_absence)
 
 
+def upload_checked_file(path: S3Path, source: Path) -> None:
+    """Upload to a name for which the content of any writer will do."""
+    for _ in range(MAX_ATTEMPT_COUNT):
+        operations.upload_file(path.object_name, source)
+        if (version := operations.read_version(path.object_name)) and _has_content(version, source):
+            return
+    raise StoreUnavailableError(f"{path} differs from its source after {MAX_ATTEMPT_COUNT} uploads")
+
+
 class DirectoryUpload:
     """Uploads the files below source to target.
 
@@ -67,30 +76,53 @@ class DirectoryUpload:
         self._first_name, self._last_name, self._writer = first_name, last_name, uuid.uuid4().hex
         self._is_claimed = False
 
-    def upload_files(self, stored_names: Set[str] = frozenset()) -> None:
+    def upload_files(
+        self, stored_names: Set[str] = frozenset(), task_names: Set[str] = frozenset()
+    ) -> None:
         """Raises InputError if another command writes target, or has completed other content.
 
-        Each of stored_names must be in target already, unless it is below source.
+        Each of stored_names must be in target already, unless it is below source. task_names are
+        those of upload_task_file.
         """
         paths = (path for path in self._source.rglob("*") if path.is_file())
         names = {path.relative_to(self._source).as_posix() for path in paths}
         if not self._is_claimed:
             self.claim_target()
+        if task_names:
+            self._confirm_uploads(task_names)
         self._check_stored_objects(stored_names - names)
         for name in sorted(names - {self._first_name, self._last_name}):
             self._upload_file(name, self._check_ownership)
-            try:
-                self._check_ownership()
-            except InputError:
-                # The new owner replaces each object that it needs before it completes target.
-                if self._has_other_result() and self._read_writer(name) == self._writer:
-                    (self._target / name).unlink()
-                raise
+            self._confirm_uploads({name})
+        names |= task_names
         self.delete_objects(self.list_objects(self._pattern) - names)
         self._upload_file(self._last_name, self._check_ownership)
         for name in names:  # a store may ignore the conditions
             self._check_ownership(name)
         self._check_stored_objects(stored_names)
+
+    def upload_task_file(self, source: Path) -> None:
+        """Upload a file of another machine, after claim_target. A repetition replaces nothing."""
+        path = self._target / source.name
+
+        def check_state() -> None:
+            self._check_ownership()
+            version = operations.read_version(path.object_name)
+            if version and version.writer in (self._writer, "") and _has_content(version, source):
+                raise FileExistsError("the object exists")
+
+        with contextlib.suppress(FileExistsError):
+            _upload_conditionally(path, source, self._writer, check_state)
+
+    def _confirm_uploads(self, names: Set[str]) -> None:
+        try:
+            self._check_ownership()
+        except InputError:
+            # The new owner replaces each object that it needs before it completes target.
+            for name in names:
+                if self._has_other_result() and self._read_writer(name) == self._writer:
+                    (self._target / name).unlink()
+            raise
 
     def list_objects(self, pattern: re.Pattern[str]) -> set[str]:
         paths = (path for path in self._target.rglob("*") if path.is_file())
@@ -151,7 +183,7 @@ class DirectoryUpload:
 def _upload_conditionally(
     path: S3Path, source: Path, writer: str, check_state: Callable[[], None]
 ) -> None:
-    """Replace only a version of path that existed before check_state returned, and read it back.
+    """Replace only a version of path that existed before check_state returned, and check it.
 
     Some stores accept an upload whose body does not have the signed hash.
     """
@@ -178,8 +210,11 @@ def _upload_conditionally(
 
 
 def _has_content(version: operations.ObjectVersion, source: Path) -> bool:
+    """The object is read back only if its ETag is not its MD5, as under a KMS key."""
     if version.st_size != source.stat().st_size:
         return False
+    if version.etag == operations.compute_etag(source):
+        return True
     with contextlib.suppress(PreconditionError, FileNotFoundError), source.open("rb") as file:
         return all(
             operations.read_range(version, index * _READ_BYTES, len(expected)) == expected

@@ -1,6 +1,7 @@
 """The S3 requests. Each one either succeeds or raises; see client.open_client for the errors."""
 
 import functools
+import hashlib
 import re
 import threading
 import time
@@ -210,6 +211,16 @@ def upload_file(
     ):
         options = {"Metadata": {_WRITER_KEY: writer}} if writer else {}
         manager.upload(str(source), name.bucket, name.key, options).result()
+
+
+def compute_etag(source: Path) -> str:
+    """Return the ETag that S3 derives from the bytes that upload_file sends for source."""
+    with source.open("rb") as file:
+        parts = iter(lambda: file.read(_PART_BYTES), b"")
+        digests = [hashlib.md5(part, usedforsecurity=False).digest() for part in parts]
+        if file.tell() < _PART_BYTES:
+            return (digests or [hashlib.md5(usedforsecurity=False).digest()])[0].hex()
+    return f"{hashlib.md5(b''.join(digests), usedforsecurity=False).hexdigest()}-{len(digests)}"
 
 
 def write_object(name: ObjectName, content: bytes) -> None:

@@ -3,6 +3,7 @@
 import errno
 import io
 import os
+from collections.abc import Callable
 
 from exactring.object_store.operations import ObjectVersion, read_confirmed_range
 
@@ -16,7 +17,13 @@ class ObjectReader(io.BufferedIOBase):
     So a random read downloads little more than it needs, and a scan takes few requests.
     """
 
-    def __init__(self, version: ObjectVersion, has_read_ahead: bool) -> None:
+    def __init__(
+        self,
+        version: ObjectVersion,
+        has_read_ahead: bool,
+        read_range: Callable[[ObjectVersion, int, int], bytes] = read_confirmed_range,
+    ) -> None:
+        self._read_range = read_range
         self._version, self._has_read_ahead = version, has_read_ahead
         self._offset = self._scan_offset = self._buffer_offset = 0
         self._buffer = b""
@@ -59,6 +66,6 @@ class ObjectReader(io.BufferedIOBase):
                 scanned_bytes = min(self._offset - self._scan_offset, _MAX_READ_AHEAD_BYTES)
                 request_bytes = max(request_bytes, scanned_bytes, _MIN_REQUEST_BYTES)
             request_bytes = min(request_bytes, self._version.st_size - offset)
-            self._buffer = buffered + read_confirmed_range(self._version, offset, request_bytes)
+            self._buffer = buffered + self._read_range(self._version, offset, request_bytes)
             self._buffer_offset, start = self._offset, 0
         return self._buffer[start : start + byte_count]

@@ -26,12 +26,9 @@ from exactring.ingest.rebuild.record_indices import (
 )
 from exactring.ingest.sources.arrow_types import is_byte_type
 from exactring.ingest.sources.chunk import Chunk, Mask
-from exactring.ingest.sources.file_hashes import SourceHasher, get_file_size
+from exactring.ingest.sources.file_hashes import SourceHasher
 from exactring.ingest.sources.source_reader import get_reader
 from exactring.ingest.values.numbers import parse_numbers
-from exactring.object_store import S3Path
-
-_MAX_DOWNLOADED_FILE_BYTES = 256 << 20
 
 
 class SplitHashes(msgspec.Struct, frozen=True):
@@ -73,31 +70,17 @@ def finish_chunk_hasher(hasher: ChunkHasher, plan: ReadPlan, chunk: Chunk) -> Ce
 
 
 class SplitHasher:
-    """Collects the hashes of split index. The caller reads it through this object's plan.
-
-    The first split of a file hashes all of it meanwhile. An object that is one split is downloaded
-    only for both together.
-    """
+    """Collects the hashes of split index. The first split of a file also hashes all of the file."""
 
     def __init__(self, plan: ReadPlan, index: int, locator: RecordLocator | None) -> None:
-        self._index, self._locator = index, locator
+        self._plan, self._index, self._locator = plan, index, locator
         self._cells, self._masks = CellTree(), [np.empty(0, np.bool_)]
         self._column_names: set[str] = set()
-        source_index, sources = plan.splits[index].source_index, list(plan.sources)
-        is_first, is_last = (
-            not 0 <= other < len(plan.splits) or plan.splits[other].source_index != source_index
-            for other in (index - 1, index + 1)
-        )
-        source = sources[source_index]
-        is_remote = is_first and is_last and isinstance(source.path, S3Path)
-        if is_remote and not source.sha256 and get_file_size(source) <= _MAX_DOWNLOADED_FILE_BYTES:
-            try:
-                source = dataclasses.replace(source, content=source.path.read_bytes())
-            except OSError as error:
-                raise InputError(f"cannot read {source.name}: {error}") from error
-        sources[source_index] = source
-        self.plan = replace(plan, sources=tuple(sources))
-        self._file_hasher = SourceHasher([source] if is_first else [], 1)
+        source = plan.sources[source_index := plan.splits[index].source_index]
+        is_first = index == 0 or plan.splits[index - 1].source_index != source_index
+        # A cached object is hashed after the scan, or both would download the same blocks.
+        self._cached_sources = [source] if is_first and source.downloads else []
+        self._file_hasher = SourceHasher([source] if is_first and not source.downloads else [], 1)
 
     def __enter__(self) -> Self:
         return self
@@ -116,19 +99,21 @@ class SplitHasher:
 
     def finish_split(self, row_count: int) -> SplitHashes:
         is_included, ignored_cells = np.concatenate(self._masks), None
-        if self.plan.has_exclusions:  # else no file can be erased, and its hash covers them
+        if self._plan.has_exclusions:  # else no file can be erased, and its hash covers them
             try:
                 ignored_cells = self._hash_ignored_columns(is_included)
             except InputError as error:  # `prepare` accepts them however malformed they are
                 if is_io_error(error):
                     raise
+        if self._cached_sources:
+            self._file_hasher = SourceHasher(self._cached_sources, 1)
         file = next(iter(self._file_hasher.list_records()), None)
         included_count = int(np.count_nonzero(is_included))
         return SplitHashes(file, row_count, included_count, self._cells, ignored_cells)
 
     def _hash_ignored_columns(self, is_included: Mask) -> CellTree:
         """They have their own read, so that they cannot change how the scan reads the others."""
-        plan, split = self.plan, self.plan.splits[self._index]
+        plan, split = self._plan, self._plan.splits[self._index]
         source = plan.sources[split.source_index]
         if len(is_included) == 0:
             return CellTree()

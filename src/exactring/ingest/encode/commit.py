@@ -21,7 +21,6 @@ from exactring.ingest.encode.stage import EncodedPart, EncodePlan, encode_scans,
 from exactring.ingest.fit.checks.label_leaks import report_label_leaks
 from exactring.ingest.fit.labels import check_classes
 from exactring.ingest.fit.stage import FittedInput
-from exactring.ingest.fit.vocabularies.stage import write_vocabulary_file
 from exactring.ingest.options import PrepareOptions
 from exactring.ingest.scan.stage import ScannedInput
 from exactring.ingest.sources.listing import Warn
@@ -50,7 +49,7 @@ def write_records(
         profile,
         scanned.plan.vocabularies is not None,
     )
-    completed = encode_scans(runner, scanned.plan, scanned.scans, plan, part_plan)
+    completed = encode_scans(runner, scanned, plan, part_plan)
     parts = [item.result for item in completed]
     manifest = commit_parts(part_plan, (part.summary for part in parts))
     check_classes(manifest, fitted.seen_labels, options.label, warn)
@@ -65,8 +64,6 @@ def write_records(
     sample = Batch._make(join_samples([part.sample for part in parts]))
     names = fitted.preprocessing.list_feature_names()
     report_label_leaks(sample, [read_plan.spellings[name] for name in names], warn)
-    copies = [(item.path, index, directory) for index, item in enumerate(fitted.vocabularies)]
-    list(runner.engine.map_tasks(write_vocabulary_file, copies))
     distributions = _build_distributions(manifest, fitted, parts, sample)
     write_durably(directory / DISTRIBUTIONS_NAME, encode_distributions(distributions))
     write_durably(directory / SCHEMA_NAME, encode_schema(read_plan.schema))

@@ -22,6 +22,7 @@ import pyarrow.compute as pc
 from exactring.datasets.manifest import KeyType, Preprocessing
 from exactring.datasets.pages import PageLayout, pack_records, plan_pages
 from exactring.datasets.targets import sum_targets
+from exactring.engines.shared_files import create_task_directory
 from exactring.ingest.dataset_output import get_part_directory
 from exactring.ingest.encode.group_writer import (
     Fragment,
@@ -53,6 +54,9 @@ class PartPlan:
     key_types: Mapping[str, KeyType]  # in the order of the key files
     name_prefix: str  # of read_part_owner(staging_root)
 
+    def __post_init__(self) -> None:
+        _ = self.has_parts  # decided once, and sent to the tasks
+
     @functools.cached_property
     def layout(self) -> PageLayout:
         return plan_pages(self.preprocessing, self.record_count, FORMAT_VERSION)
@@ -61,7 +65,7 @@ class PartPlan:
     def part_directory(self) -> Path:
         return get_part_directory(self.output, self.staging_root)
 
-    @property
+    @functools.cached_property
     def has_parts(self) -> bool:
         row_bytes = self.layout.record_bytes + _ASSUMED_KEY_BYTES * len(self.key_types)
         return self.record_count * row_bytes >= MIN_PARTED_DATASET_BYTES
@@ -157,9 +161,11 @@ def _write_files(
 ) -> list[FileSummary]:
     files, target = plan.list_files(), plan.part_directory
     with ExitStack() as stack:
-        parent = None if isinstance(target, S3Path) else plan.staging_root
-        temporary = tempfile.TemporaryDirectory(".part", "exactring-", parent, True)
-        directory = Path(stack.enter_context(temporary))
+        if isinstance(target, S3Path):
+            directory = stack.enter_context(create_task_directory())
+        else:  # on the file system of target
+            temporary = tempfile.TemporaryDirectory(".part", "exactring-", plan.staging_root, True)
+            directory = Path(stack.enter_context(temporary))
         outputs = [stack.enter_context(open_output(directory / file.name, "xb")) for file in files]
         writers = [GroupWriter(*item, first_index) for item in zip(files, outputs, strict=True)]
         for contents in chunks:

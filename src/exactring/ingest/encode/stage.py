@@ -26,9 +26,11 @@ from exactring.ingest.encode.part_writer import (
 )
 from exactring.ingest.fit.checks.label_leaks import SAMPLE_ROW_COUNT
 from exactring.ingest.fit.vocabularies.stage import read_lookup_keys, read_stored_categories
+from exactring.ingest.scan.downloads import ExpectedObject, confirm_downloads
 from exactring.ingest.scan.parsed_rows import ParsedRows
 from exactring.ingest.scan.parsing import ScanPlan
-from exactring.ingest.scan.task import Scan, map_parsed_rows
+from exactring.ingest.scan.stage import ScannedInput
+from exactring.ingest.scan.task import ScannedRows, map_parsed_rows
 from exactring.ingest.training_profile import TrainingProfile
 from exactring.job.arrays import Batch
 
@@ -59,21 +61,26 @@ class EncodedPart(msgspec.Struct):
 
 def encode_scans(
     runner: TaskRunner,
-    scan_plan: ScanPlan,
-    scans: Sequence[Scan],
+    scanned: ScannedInput,
     plan: EncodePlan,
     part_plan: PartPlan,
 ) -> list[Completed[EncodedPart]]:
+    scans, list_expected = scanned.scans, scanned.downloads.list_expected
     starts = itertools.accumulate((scan.result.record_count for scan in scans), initial=0)
     tasks = [
-        Task(scan.path.name, (scan_plan, scan, plan, part_plan, first_index))
+        Task(
+            name := scan.path.name,
+            (scanned.plan, plan, part_plan, scan.locate_rows(), first_index, list_expected(name)),
+        )
         for scan, first_index in zip(scans, starts, strict=False)
     ]
 
     def is_intact(part: EncodedPart) -> bool:
         return has_part_files(part_plan, part.summary)
 
-    return list(runner.run_tasks(_encode_scan, [x.path.name for x in scans], tasks, is_intact))
+    parts = list(runner.run_tasks(_encode_scan, [x.path.name for x in scans], tasks, is_intact))
+    scanned.downloads.clear_scans()
+    return parts
 
 
 def join_samples(samples: Sequence[Sequence[np.ndarray]]) -> list[np.ndarray]:
@@ -83,10 +90,11 @@ def join_samples(samples: Sequence[Sequence[np.ndarray]]) -> list[np.ndarray]:
 def _encode_scan(
     _: Path,
     scan_plan: ScanPlan,
-    scan: Scan,
     plan: EncodePlan,
     part_plan: PartPlan,
+    scan: ScannedRows,
     first_index: int,
+    expected: list[ExpectedObject],
 ) -> EncodedPart:
     encoder, shared_check = load_shared(_load_encoder, plan)
     statistics, samples = TrainingStatistics(plan.preprocessing), dict[int, Batch]()
@@ -105,7 +113,10 @@ def _encode_scan(
         )
         return pack_rows(part_plan, batch, rows.is_included, rows.keys)
 
-    with closing(map_parsed_rows(encode_rows, scan_plan, scan, is_last_use=True)) as chunks:
+    with (
+        confirm_downloads(scan_plan, scan.split_indices, expected) as scan_plan,
+        closing(map_parsed_rows(encode_rows, scan_plan, scan, is_last_use=True)) as chunks,
+    ):
         summary = write_part(part_plan, first_index, chunks)
     return EncodedPart(
         summary,

@@ -23,7 +23,7 @@ from exactring.ingest.fit.value_samples import (
 )
 from exactring.ingest.scan.parsed_rows import ParsedRows
 from exactring.ingest.scan.parsing import ScanPlan
-from exactring.ingest.scan.task import Scan, map_parsed_rows
+from exactring.ingest.scan.task import Scan, ScannedRows, map_parsed_rows
 from exactring.job.arrays import Int64Array
 
 _MAX_RANK_STEP = 4  # so that a repeated task writes at most 16 times as many candidates
@@ -49,7 +49,7 @@ def fit_numeric_columns(
             return fitted
         limits = np.where(is_incomplete, np.maximum(united, highest - _MAX_RANK_STEP), limits)
         indices = np.flatnonzero((ranks > limits).any(axis=1)).tolist()
-        tasks = [Task(scans[i].path.name, (plan, scans[i], limits)) for i in indices]
+        tasks = [Task(scans[i].path.name, (plan, scans[i].locate_rows(), limits)) for i in indices]
         completed = runner.run_tasks(_sample_again, limits, tasks)
         for index, item in zip(indices, completed, strict=True):
             ranks[index], paths[index] = item
@@ -81,7 +81,7 @@ def _fit_group(
     ]
 
 
-def _sample_again(path: Path, plan: ScanPlan, scan: Scan, limits: Int64Array) -> np.ndarray:
+def _sample_again(path: Path, plan: ScanPlan, scan: ScannedRows, limits: Int64Array) -> np.ndarray:
     with write_task_file(path) as writer:
 
         def sample_rows(rows: ParsedRows) -> Int64Array:

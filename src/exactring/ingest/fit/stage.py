@@ -57,7 +57,7 @@ def fit_preprocessing(
         options=dataclasses.replace(options, excluded_filters=()),
         totals=scanned.totals,
         included_count=scanned.count_included(),
-        account=account,
+        account=_reduce_account(account, plan.categorical_names) if parent else None,
         stored=plan.vocabularies,
         histograms=parent.files.profile.split_histograms if parent else None,
     )
@@ -79,6 +79,14 @@ def fit_preprocessing(
         negative_labels=tuple(negative_labels) if positive_labels else UNSET,
     )
     return FittedInput(preprocessing, vocabularies, seen_labels)
+
+
+def _reduce_account(account: Account | None, names: list[str]) -> Account | None:
+    """Return what the tasks of these categorical features need."""
+    if account is None:
+        return None
+    digests = {name: rows for name, rows in account.missed_digests.items() if name in names}
+    return account._replace(counts=(), missed_digests=digests)
 
 
 def _fit_levels(

@@ -21,6 +21,7 @@ from exactring.datasets.record_set_files import get_exclusion_list_name
 from exactring.datasets.regular_files import open_regular_file
 from exactring.datasets.stored_keys import ROW_BYTES
 from exactring.engines.engine import load_shared
+from exactring.engines.shared_files import fetch_shared_file
 from exactring.errors import InputError
 from exactring.ingest.keys.key_hashes import hash_keys
 from exactring.ingest.sources.chunk import Mask
@@ -54,7 +55,7 @@ class DigestTable(msgspec.Struct, frozen=True):
 
 
 def _map_rows(path: str) -> Rows:
-    return np.asarray(np.memmap(path, np.uint64, "r")).reshape(-1, 2)
+    return np.asarray(np.memmap(fetch_shared_file(Path(path)), np.uint64, "r")).reshape(-1, 2)
 
 
 def decode_rows(content: bytes) -> Rows:

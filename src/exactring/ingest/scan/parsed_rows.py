@@ -52,6 +52,9 @@ def write_row_cache(path: Path, max_bytes: int) -> Iterator[Callable[[ParsedRows
         if writer.byte_count > max_bytes:
             remaining_bytes = 0
 
+    if max_bytes <= 0:
+        yield lambda _: None
+        return
     try:
         with write_task_file(path) as writer:
             yield add_rows

@@ -33,6 +33,7 @@ class ScanPlan:
     vocabularies: StoredVocabularies | None  # those of --preprocessing
     scratch_directory: Path  # for files that no task needs from another
     locator: RecordLocator | None = None  # in a rebuild
+    downloads_twice: bool = False  # after damage in transit, each range is confirmed at once
 
     @property
     def label(self) -> str:

@@ -24,9 +24,12 @@ from exactring.ingest.plan.kinds import list_uncertain_names
 from exactring.ingest.plan.read_plan import ReadPlan
 from exactring.ingest.plan.resolution import resolve_plan
 from exactring.ingest.rebuild.record_indices import RecordLocator
+from exactring.ingest.scan.downloads import DownloadLog
 from exactring.ingest.scan.parsed_rows import compute_cache_budget
 from exactring.ingest.scan.parsing import ScanPlan
 from exactring.ingest.scan.task import Scan, scan_splits
+from exactring.ingest.sources.file_hashes import get_file_size
+from exactring.object_store import S3Path, block_downloads
 
 Evidence = TypeVar("Evidence")
 
@@ -39,6 +42,7 @@ class ScannedInput(NamedTuple):
     plan: ScanPlan
     scans: list[Scan]
     totals: list[Completed[KeyTotals]]
+    downloads: DownloadLog
 
     def count_records(self) -> int:
         return sum(scan.result.record_count for scan in self.scans)
@@ -54,6 +58,7 @@ def scan_input(
     parent: ParentPackage | None,
     carried: CarriedExclusions | None,
     scratch_directory: Path,
+    downloads: DownloadLog,
     locator: RecordLocator | None = None,
 ) -> ScannedInput:
     """Raises InputError with all problems of the rows. A revision repeats only what it affects."""
@@ -67,9 +72,14 @@ def scan_input(
             vocabularies=parent.vocabularies if parent else None,
             scratch_directory=scratch_directory,
             locator=locator,
+            downloads_twice=downloads.downloads_twice,
         )
+        for table in (x for item in key_plan.columns for x in (item.carried, item.given) if x.path):
+            runner.engine.share_file(Path(table.path))
         earlier_paths = {scan.path for scan in scans}
         scans = _run_scans(runner, plan, _group_splits(plan))
+        for scan in scans:
+            downloads.add_scan(scan.path.name, scan.result.downloads)
         for path in earlier_paths - {scan.path for scan in scans}:
             (scratch_directory / path.name).unlink(missing_ok=True)  # its cached rows
         read_plan = _revise_read_plan(runner, plan, scans, uncertain_names)
@@ -87,7 +97,7 @@ def scan_input(
         totals = sum_key_counts(runner, plan, scans, options.min_category_count)
         classes = (item for total in totals for item in total.result.classes)
         if not (uncertain_names := list_uncertain_names(read_plan, classes)):
-            return ScannedInput(plan, scans, totals)
+            return ScannedInput(plan, scans, totals, downloads)
 
 
 def list_refused_sentinels(
@@ -118,14 +128,20 @@ def _group_splits(plan: ScanPlan) -> list[range]:
     limit = max(MIN_TASK_CELL_COUNT // column_count, plan.min_record_count // _MAX_TASK_COUNT)
     starts = [0]
     for index, split in enumerate(splits):
-        if split.first_index - splits[starts[-1]].first_index > limit:
+        if split.first_index - splits[starts[-1]].first_index <= limit:
+            continue
+        # One task reads an object that fits its cache, since the file's hash needs all of it.
+        source = plan.read_plan.sources[split.source_index]
+        is_inner = split.first_row > 0 and isinstance(source.path, S3Path)
+        if not (is_inner and get_file_size(source) <= block_downloads.MAX_CACHE_BYTES):
             starts.append(index)
     return list(itertools.starmap(range, itertools.pairwise([*starts, len(splits)])))
 
 
 def _run_scans(runner: TaskRunner, plan: ScanPlan, groups: Sequence[range]) -> list[Scan]:
     """Return the scans of groups, or of the first ones if those show enough problems."""
-    splits, budget, tasks = plan.read_plan.splits, compute_cache_budget(plan.scratch_directory), []
+    splits, tasks = plan.read_plan.splits, []
+    budget = 0 if runner.engine.is_distributed else compute_cache_budget(plan.scratch_directory)
     # The last split of a CSV file is not counted in advance.
     sizes = [split.row_count for split in splits]
     sizes_or_largest = [max(filter(None, sizes), default=1) if x is None else x for x in sizes]

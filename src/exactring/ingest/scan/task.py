@@ -36,6 +36,7 @@ from exactring.ingest.keys.selection import Selection
 from exactring.ingest.plan.evidence import ReadEvidence, gather_evidence, merge_evidence
 from exactring.ingest.plan.split_reader import read_split
 from exactring.ingest.rebuild.record_indices import split_long_chunks
+from exactring.ingest.scan.downloads import ObjectChecksums, record_downloads
 from exactring.ingest.scan.parsed_rows import (
     ParsedRows,
     list_cached_indices,
@@ -57,6 +58,7 @@ class ScanResult(msgspec.Struct, kw_only=True):
     read_evidence: list[ReadEvidence] = []
     key_evidence: list[KeyEvidence] = []
     hashes: list[SplitHashes] = []  # only before the first problem
+    downloads: list[ObjectChecksums] = []
     problems: list[Problem] = []
     warnings: list[str] = []
     record_count: int = 0
@@ -69,10 +71,20 @@ class ScanResult(msgspec.Struct, kw_only=True):
     excluded_missing_counts: np.ndarray  # by categorical feature; only with --preprocessing
 
 
+class ScannedRows(NamedTuple):
+    """What a later task needs to read the rows of a scan."""
+
+    split_indices: range
+    cache_name: str
+
+
 class Scan(NamedTuple):
     split_indices: range
     result: ScanResult
     path: Path  # of the task's file
+
+    def locate_rows(self) -> ScannedRows:
+        return ScannedRows(self.split_indices, self.path.name)
 
 
 class _ChunkResult(NamedTuple):
@@ -88,6 +100,7 @@ def scan_splits(path: Path, plan: ScanPlan, indices: range, max_cache_bytes: int
     with (
         write_task_file(path) as writer,
         write_row_cache(plan.scratch_directory / path.name, max_cache_bytes) as cache_rows,
+        record_downloads(plan, indices) as (plan, downloads),
     ):
         scanner = _Scanner(plan, writer, cache_rows)
         try:
@@ -96,14 +109,18 @@ def scan_splits(path: Path, plan: ScanPlan, indices: range, max_cache_bytes: int
             if is_io_error(error):
                 raise
             scanner.result.problems.append(Problem(str(error)))
+        scanner.result.downloads = downloads
         return scanner.finish_result()
 
 
 def map_parsed_rows(
-    function: Callable[[ParsedRows], Result], plan: ScanPlan, scan: Scan, is_last_use: bool = False
+    function: Callable[[ParsedRows], Result],
+    plan: ScanPlan,
+    scan: ScannedRows,
+    is_last_use: bool = False,
 ) -> Generator[Result, None, None]:
     """Apply function to the chunks of scan in order, from its cache if this machine has that."""
-    path, parser = plan.scratch_directory / scan.path.name, RowParser(plan)
+    path, parser = plan.scratch_directory / scan.cache_name, RowParser(plan)
 
     def parse_chunk(chunk: Chunk) -> Result:
         return function(parser.parse_rows(*plan.select_records(chunk)))
@@ -145,7 +162,9 @@ class _Scanner:
 
     def _scan_chunks(self, index: int, hasher: SplitHasher) -> bool:
         result, evidence, keys = self.result, ReadEvidence(), KeyEvidence()
-        chunks = read_split(hasher.plan, index, result.warnings.append, converts_numbers=True)
+        chunks = read_split(
+            self._plan.read_plan, index, result.warnings.append, converts_numbers=True
+        )
         chunks = split_long_chunks(self._plan.locator, chunks)
         with closing(map_chunks(self._scan_chunk, map(hasher.record_columns, chunks))) as items:
             for item in items:

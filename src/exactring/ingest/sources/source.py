@@ -1,6 +1,5 @@
 """One input file or in-memory table, as a serializable value."""
 
-import io
 import re
 from collections.abc import Callable
 from dataclasses import dataclass, field
@@ -12,6 +11,9 @@ import pyarrow as pa
 from exactring.errors import InputError
 from exactring.ingest.sources.file_versions import FileVersion, pin_path, read_file_version
 from exactring.ingest.sources.snapshots.values import SnapshotFile
+from exactring.object_store import S3Path
+from exactring.object_store.block_downloads import BlockDownloads
+from exactring.object_store.reader import ObjectReader
 
 Warn = Callable[[str], None]
 
@@ -34,7 +36,7 @@ class Source:
     is_data_frame: bool = False  # so the pandas metadata of table describes its present rows
     snapshot_file: SnapshotFile | None = None  # of a data file of a Delta Lake or Iceberg table
     sha256: str | None = None  # of this version of the file, if `rebuild` has hashed it
-    content: bytes | None = field(default=None, repr=False)  # in the task that has downloaded it
+    downloads: BlockDownloads | None = field(default=None, repr=False)  # of the task that reads it
 
     @property
     def suffix(self) -> str:
@@ -45,8 +47,8 @@ class Source:
         return pin_path(self.name, self.version)
 
     def open_file(self, buffering: int = -1) -> Any:
-        if self.content is not None:
-            return io.BufferedReader(io.BytesIO(self.content))
+        if self.downloads is not None and isinstance(path := self.path, S3Path):
+            return ObjectReader(path.stat(), buffering != 0, self.downloads.read_range)
         return self.path.open("rb", buffering)
 
     def check_version(self) -> None:

@@ -1,14 +1,14 @@
 """The counts of keys on their way from the scans to the tasks that sum one partition of them."""
 
 import itertools
-import tempfile
 from collections.abc import Iterator, Sequence
 from contextlib import closing
 from pathlib import Path
 
 import pyarrow as pa
 
-from exactring.engines.task_files import Arrays, TaskFileWriter, open_task_file
+from exactring.engines.shared_files import create_task_directory
+from exactring.engines.task_files import Arrays, TaskFileWriter, read_sections
 from exactring.ingest.fit.vocabularies.key_counts import PARTITION_COUNT, KeyCounter, build_counts
 from exactring.ingest.sources.chunk import convert_to_numpy
 from exactring.ingest.sources.lines import export_texts, import_texts
@@ -45,14 +45,11 @@ def sum_partitions(
 ) -> Iterator[pa.RecordBatch]:
     """Yield the total of each key of partitions in the scans' files paths."""
     with (
-        tempfile.TemporaryDirectory(dir=spill_directory) as directory,
-        closing(KeyCounter(Path(directory, "counts"), depth=1)) as counter,
+        create_task_directory(spill_directory) as directory,
+        closing(KeyCounter(directory / "counts", depth=1)) as counter,
     ):
-        for path in paths:
-            with open_task_file(path) as reader:
-                for index in partitions:
-                    for arrays in reader.read_section(f"counts-{index}"):
-                        counter.add_counts(import_counts(arrays))
+        for arrays in read_sections(paths, *(f"counts-{index}" for index in partitions)):
+            counter.add_counts(import_counts(arrays))
         yield from itertools.chain.from_iterable(counter.list_partitions())
 
 

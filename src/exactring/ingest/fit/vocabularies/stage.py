@@ -6,7 +6,6 @@ input does not mention stays, because the input may hold only new records.
 
 import dataclasses
 from collections.abc import Sequence
-from contextlib import ExitStack
 from pathlib import Path
 
 import msgspec
@@ -19,11 +18,12 @@ from exactring.datasets.manifest import (
     CategoricalColumn,
     get_vocabulary_name,
 )
+from exactring.engines.engine import Engine
+from exactring.engines.shared_files import create_task_directory
 from exactring.engines.task_files import (
-    TaskFileReader,
     TaskFileWriter,
-    open_task_file,
     read_sections,
+    read_shared_entry,
     write_task_file,
 )
 from exactring.engines.task_runner import Completed, Task, TaskRunner
@@ -50,6 +50,7 @@ from exactring.ingest.keys.key_hashes import hash_keys
 from exactring.ingest.options import PrepareOptions
 from exactring.ingest.sources.lines import export_texts, import_texts
 from exactring.job.arrays import Int64Array
+from exactring.object_store.exclusive_upload import DirectoryUpload
 from exactring.system.files import replace_durably
 
 
@@ -59,8 +60,8 @@ class VocabularyPlan:
     options: PrepareOptions
     totals: Sequence[Completed[KeyTotals]]
     included_count: int
-    account: Account | None  # None in a rebuild, which keeps the vocabularies
     # Those of --preprocessing
+    account: Account | None  # None in a rebuild, which keeps the vocabularies
     stored: StoredVocabularies | None
     histograms: ColumnHistograms | None
 
@@ -86,30 +87,43 @@ def fit_vocabularies(
 
 def read_lookup_keys(path: Path, index: int) -> pa.Array:
     """Return the keys of a new vocabulary, which spare hashing the cells, or else its lines."""
-    return import_texts(*next(read_sections([path], f"keys-{index}")))
+    return import_texts(*read_shared_entry(path, f"keys-{index}"))
 
 
 def read_stored_categories(path: Path, index: int) -> Int64Array:
     """Return for each category of an updated vocabulary the stored one, or -1."""
-    return next(read_sections([path], f"categories-{index}"))[0]
+    return read_shared_entry(path, f"categories-{index}")[0]
 
 
-def write_vocabulary_file(path: Path, index: int, directory: Path) -> None:
+def store_vocabulary_files(
+    engine: Engine, paths: Sequence[Path], target: Path | DirectoryUpload
+) -> set[str]:
+    """Store the vocabulary of each task file of paths in the dataset, and return the names."""
+    return {*engine.map_tasks(_store_file, [(x, index, target) for index, x in enumerate(paths)])}
+
+
+def _store_file(path: Path, index: int, target: Path | DirectoryUpload) -> str:
+    name = get_vocabulary_name(index)
+    if isinstance(target, DirectoryUpload):
+        with create_task_directory() as directory:
+            target.upload_task_file(directory / _store_file(path, index, directory))
+        return name
     (content,) = next(read_sections([path], f"file-{index}"))
-    with replace_durably(directory / get_vocabulary_name(index)) as file:
+    with replace_durably(target / name) as file:
         file.write(content.data)
+    return name
 
 
 def _fit_vocabulary_group(path: Path, plan: VocabularyPlan, group: range) -> list[FittedVocabulary]:
-    with write_task_file(path) as writer, ExitStack() as stack:
-        totals = [stack.enter_context(open_task_file(item.path)) for item in plan.totals]
+    with write_task_file(path) as writer:
+        totals = [item.path for item in plan.totals]
         if plan.stored is None:
             return [_create_vocabulary(writer, totals, plan, index) for index in group]
         return [_update_vocabulary(writer, totals, plan, plan.stored, index) for index in group]
 
 
 def _create_vocabulary(
-    writer: TaskFileWriter, totals: list[TaskFileReader], plan: VocabularyPlan, index: int
+    writer: TaskFileWriter, totals: list[Path], plan: VocabularyPlan, index: int
 ) -> FittedVocabulary:
     (name, spelling), warnings = list(plan.spellings.items())[index], list[str]()
     counted = CountedKeys(
@@ -127,7 +141,7 @@ def _create_vocabulary(
 
 def _update_vocabulary(
     writer: TaskFileWriter,
-    totals: list[TaskFileReader],
+    totals: list[Path],
     plan: VocabularyPlan,
     stored: StoredVocabularies,
     index: int,
@@ -171,19 +185,18 @@ def _write_lines(
     return column
 
 
-def _read_frequent_keys(totals: list[TaskFileReader], index: int, limit: int) -> pa.Table:
+def _read_frequent_keys(totals: list[Path], index: int, limit: int) -> pa.Table:
     """Return counts that include the limit most frequent new keys."""
     parts, row_count = [], 0
-    for arrays in (item for reader in totals for item in reader.read_section(f"frequent-{index}")):
+    for arrays in read_sections(totals, f"frequent-{index}"):
         parts.append(import_counts(arrays))
         if (row_count := row_count + len(parts[-1])) > 2 * limit:
             parts, row_count = keep_most_frequent(build_table(parts), limit).to_batches(), limit
     return build_table(parts)
 
 
-def _read_stored_counts(totals: list[TaskFileReader], index: int, line_count: int) -> Int64Array:
+def _read_stored_counts(totals: list[Path], index: int, line_count: int) -> Int64Array:
     by_line = np.zeros(line_count, np.int64)
-    for reader in totals:
-        for categories, counts in reader.read_section(f"stored-{index}"):
-            by_line[categories - RESERVED_CATEGORY_COUNT] = counts
+    for categories, counts in read_sections(totals, f"stored-{index}"):
+        by_line[categories - RESERVED_CATEGORY_COUNT] = counts
     return by_line

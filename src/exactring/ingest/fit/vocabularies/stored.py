@@ -11,7 +11,8 @@ from exactring.datasets.manifest import (
     CategoricalColumn,
     get_vocabulary_name,
 )
-from exactring.engines.engine import load_shared
+from exactring.engines.engine import Engine, load_shared
+from exactring.engines.shared_files import fetch_shared_file
 from exactring.errors import InputError
 from exactring.ingest.distributions.calendar_ranges import are_period_keys
 from exactring.ingest.distributions.drift import exceeds_refusal_limit
@@ -23,6 +24,7 @@ from exactring.ingest.options import normalize_name
 from exactring.ingest.sources.chunk import Mask
 from exactring.ingest.values.text import build_text_array
 from exactring.job.arrays import Int32Array
+from exactring.object_store import S3Path
 
 _LEADING_KEY_COUNT = 8  # a vocabulary starts with the most frequent keys of its cold start
 
@@ -32,10 +34,16 @@ class StoredVocabularies(NamedTuple):
     columns: tuple[CategoricalColumn, ...]
     are_hashed: bool  # else the files are of format 1, in which 2.50 and 2.5 are two keys
 
+    def share_files(self, engine: Engine) -> None:
+        for index in () if isinstance(self.directory, S3Path) else range(len(self.columns)):
+            if (path := self.directory / get_vocabulary_name(index)).is_file():
+                engine.share_file(path)
+
     def read_lines(self, index: int) -> pa.Array:
         """Return the hash of each category's canonical key."""
         column = self.columns[index]
-        lines = read_vocabulary(self.directory / get_vocabulary_name(index), column)
+        path = self.directory / get_vocabulary_name(index)
+        lines = read_vocabulary(fetch_shared_file(path, column.vocabulary_hash), column)
         name = pa.scalar(column.name, pa.large_string())
         return lines if self.are_hashed else hash_keys(name, canonicalize_plain_keys(lines))
 

@@ -1,0 +1,273 @@
+"""Running tasks on a Dask cluster (journal/dask-engine.md)."""
+
+import asyncio
+import functools
+import logging
+import pickle
+import queue
+import random
+import secrets
+import shutil
+import statistics
+import tempfile
+import time
+from collections.abc import Callable, Generator, Iterable, Iterator, Sequence
+from concurrent.futures import CancelledError
+from contextlib import contextmanager, suppress
+from pathlib import Path
+from typing import Any
+
+from distributed import Client, KilledWorker
+
+from exactring.engines import dask_worker
+from exactring.engines.dask_worker import METADATA_KEY, Call, SharedArguments
+from exactring.engines.engine import ClusterError, Engine, EngineUsageError, Result
+from exactring.engines.releases import build_checked_call
+from exactring.engines.shared_files import SHARED_NAME_PREFIX
+from exactring.errors import ExactringError
+from exactring.object_store import S3Path
+from exactring.object_store.exclusive_upload import upload_checked_file
+from exactring.system.files import hash_file, replace_durably
+
+CONNECT_TIMEOUT_S = 10.0
+WORKER_TIMEOUT_S = 120.0  # for a cluster without workers, which may be starting
+BROADCAST_TIMEOUT_S = 5.0  # a worker that has not answered by then is checked by its tasks
+# The last tasks of a stage are repeated once none has ended for this long, and for this multiple
+# of their median duration. Dask itself waits five minutes for a silent worker.
+MIN_STRAGGLER_TIMEOUT_S, STRAGGLER_FACTOR = 10.0, 3
+_MAX_COPY_COUNT = 4  # of one task
+_MAX_METADATA_BYTES = 256 << 10  # the scheduler sends these to every worker
+_POLL_INTERVAL_S = 1.0
+_Outcome = tuple[bytes, int, float] | BaseException  # the result of run_call, or its error
+
+
+class DaskEngine(Engine):
+    is_distributed = True
+
+    def __init__(self, address: str) -> None:
+        self._address, self._copies = address, dict[str, Path]()
+        self._exchange_directory: Path | None = None
+        self._run_checked = build_checked_call(dask_worker.__name__)
+        logging.getLogger("distributed.client").setLevel(logging.CRITICAL)  # we raise its errors
+        try:
+            self._client = Client(address, timeout=CONNECT_TIMEOUT_S, set_as_default=False)
+        except ValueError as error:
+            raise EngineUsageError(
+                f"--scheduler {address!r} is not like tcp://HOST:PORT: {error}"
+            ) from None
+        except (OSError, RuntimeError, TypeError) as error:
+            raise ClusterError(f"cannot connect to --scheduler {address}: {error}") from error
+        self._id: str = self._client.id
+        try:
+            with self._translate_errors():
+                self.worker_count = self._wait_for_workers()
+                self._broadcast("delete_other_caches", self._delete_other_metadata())
+        except BaseException:
+            self._client.close()
+            raise
+
+    def close(self) -> None:
+        with suppress(ExactringError), self._translate_errors():
+            self._client.set_metadata([METADATA_KEY, self._id], None)
+            self._broadcast("delete_cache", self._id)
+        self._client.close()
+
+    def check_paths(self, paths: Iterable[Path]) -> None:
+        if not (local_paths := [path for path in paths if not isinstance(path, S3Path)]):
+            return
+        with self._translate_errors():
+            results = self._broadcast("list_missing_paths", local_paths)
+        for address, path in ((key, path) for key, found in results.items() for path in found):
+            raise EngineUsageError(
+                f"the Dask worker {address} cannot see {path}; with --scheduler, each input and "
+                "output must be in an object store, or on a file system that all workers share"
+            )
+
+    def set_exchange_directory(self, directory: Path) -> None:
+        self._exchange_directory = directory
+        self._copies.clear()
+        if not isinstance(directory, S3Path):  # another machine may have its own of that name
+            with tempfile.NamedTemporaryFile(dir=directory, prefix="probe-") as probe:
+                self.check_paths([directory, Path(probe.name)])
+
+    def share_file(self, path: Path) -> None:
+        assert self._exchange_directory is not None, "set_exchange_directory was not called"
+        copy = self._exchange_directory / (SHARED_NAME_PREFIX + hash_file(path))
+        if copy in self._copies.values():
+            pass
+        elif isinstance(copy, S3Path):
+            upload_checked_file(copy, path)
+        else:
+            with path.open("rb") as source, replace_durably(copy) as target:
+                shutil.copyfileobj(source, target)
+        self._copies[str(path)] = copy
+
+    def map_tasks(
+        self, function: Callable[..., Result], arguments: Iterable[Sequence[Any]]
+    ) -> Generator[Result, None, None]:
+        """An argument that is one object in all items travels to each worker only once."""
+        if not (items := list(arguments)):
+            return
+        shared = {i: x for i, x in enumerate(items[0]) if all(item[i] is x for item in items)}
+        shared_id = secrets.token_hex(8)
+        keys, content = [METADATA_KEY, self._id, shared_id], self._pack_shared(function, shared)
+        calls = [
+            Call(self._id, shared_id, {i: x for i, x in enumerate(item) if i not in shared})
+            for item in items
+        ]
+        name = f"{getattr(function, '__name__', 'task').strip('_')}-{shared_id}"
+        stage = _Stage(self._client, self._run_checked, name, list(map(pickle.dumps, calls)))
+        try:
+            with self._translate_errors():
+                self._client.set_metadata(keys, content)
+                stage.submit_tasks(range(len(items)))
+            for index in range(len(items)):
+                with self._translate_errors():
+                    while index not in stage.outcomes:
+                        if not stage.collect_outcome():
+                            self.worker_count = self._wait_for_workers()
+                            stage.repeat_stragglers()
+                if isinstance(outcome := stage.outcomes.pop(index), BaseException):
+                    raise outcome
+                yield dask_worker.unpack_value(*outcome[:2])
+        finally:
+            with suppress(ClusterError), self._translate_errors():
+                stage.cancel_tasks()
+                self._client.set_metadata(keys, None)
+
+    def _pack_shared(self, function: Callable[..., Any], arguments: dict[int, Any]) -> bytes:
+        call = dask_worker.pack_value((function, arguments))
+        if len(call.content) <= _MAX_METADATA_BYTES or self._exchange_directory is None:
+            return pickle.dumps(SharedArguments(self._copies, call))
+        with tempfile.NamedTemporaryFile(prefix="exactring-") as file:
+            pickle.dump(call, file)
+            file.flush()
+            self.share_file(path := Path(file.name))
+        return pickle.dumps(SharedArguments(self._copies, path))
+
+    def _wait_for_workers(self) -> int:
+        """Return the count of their threads."""
+        deadline_s = time.monotonic() + WORKER_TIMEOUT_S
+        while not (count := sum(self._client.nthreads().values())):
+            if time.monotonic() > deadline_s:
+                raise ClusterError(
+                    f"--scheduler {self._address} has had no worker for {WORKER_TIMEOUT_S:g} s; "
+                    f"start some with `dask worker {self._address}`"
+                )
+            time.sleep(_POLL_INTERVAL_S / 4)
+        return int(count)
+
+    def _delete_other_metadata(self) -> list[str]:
+        """Delete that of killed clients, and return the identifiers of the connected ones."""
+
+        def delete_metadata(key: str, dask_scheduler: Any) -> list[str]:  # pickled by value
+            metadata = dask_scheduler.task_metadata.setdefault(key, {})
+            for client_id in metadata.keys() - dask_scheduler.clients.keys():
+                del metadata[client_id]
+            return list(dask_scheduler.clients)
+
+        return list(self._client.run_on_scheduler(delete_metadata, METADATA_KEY))
+
+    def _broadcast(self, function_name: str, argument: object) -> dict[str, Any]:
+        """Call a function of dask_worker on each worker that answers, and return the results."""
+        run_checked, content = self._run_checked, pickle.dumps(argument)
+
+        def run_on_worker(dask_worker: Any) -> Any:
+            return run_checked(function_name, pickle.loads(content), dask_worker)
+
+        try:
+            results: dict[str, Any] = self._client.sync(
+                lambda: self._client.run(run_on_worker, on_error="return"),
+                callback_timeout=BROADCAST_TIMEOUT_S,
+            )
+        except TimeoutError:
+            return {}
+        for error in (item for item in results.values() if isinstance(item, ImportError)):
+            raise EngineUsageError(str(error))
+        return {key: item for key, item in results.items() if not isinstance(item, Exception)}
+
+    @contextmanager
+    def _translate_errors(self) -> Iterator[None]:
+        message = f"lost the connection to --scheduler {self._address}"
+        if self._client.status != "running":
+            raise ClusterError(message)
+        try:
+            yield
+        except (OSError, CancelledError) as error:
+            raise ClusterError(f"{message}: {error!r}") from error
+        except Exception as error:
+            if self._client.status == "running":
+                raise
+            raise ClusterError(message) from error
+
+
+class _Stage:
+    """The tasks of one call of map_tasks. The first copy of a task that ends gives its outcome."""
+
+    def __init__(
+        self, client: Any, run_checked: Callable[..., Any], name: str, calls: Sequence[bytes]
+    ) -> None:
+        self._client, self._name, self._calls = client, name, calls
+        self._run_task = functools.partial(run_checked, "run_call")
+        self._futures: dict[int, list[Any]] = {}  # of the unfinished tasks
+        self._finished: queue.SimpleQueue[tuple[int, _Outcome]] = queue.SimpleQueue()
+        self._copy_count, self._progress_s, self._durations_s = 0, 0.0, list[float]()
+        self.outcomes: dict[int, _Outcome] = {}
+
+    def submit_tasks(self, indices: Sequence[int], workers: Sequence[str] | None = None) -> None:
+        futures = self._client.map(
+            self._run_task,
+            [self._calls[index] for index in indices],
+            key=[(self._name, index, self._copy_count) for index in indices],
+            workers=workers,
+            allow_other_workers=workers is not None,
+        )
+        self._copy_count, self._progress_s = self._copy_count + 1, time.monotonic()
+        for index, future in zip(indices, futures, strict=True):
+            self._futures.setdefault(index, []).append(future)
+            self._client.loop.add_callback(self._receive_outcome, index, future)
+
+    def collect_outcome(self) -> bool:
+        """Return False if no task has ended within _POLL_INTERVAL_S."""
+        try:
+            index, outcome = self._finished.get(timeout=_POLL_INTERVAL_S)
+        except queue.Empty:
+            return False
+        if futures := self._futures.pop(index, None):
+            self.outcomes[index], self._progress_s = outcome, time.monotonic()
+            if not isinstance(outcome, BaseException):
+                self._durations_s.append(outcome[2])
+            if len(futures) > 1:
+                self._client.cancel(futures)
+        return True
+
+    def repeat_stragglers(self) -> None:
+        timeout_s = STRAGGLER_FACTOR * statistics.median(self._durations_s or [0])
+        timeout_s = max(MIN_STRAGGLER_TIMEOUT_S, timeout_s) * self._copy_count
+        if self._copy_count < _MAX_COPY_COUNT and time.monotonic() > self._progress_s + timeout_s:
+            idle = [worker for worker, keys in self._client.processing().items() if not keys]
+            if indices := sorted(self._futures)[: len(idle)]:
+                self.submit_tasks(indices, random.sample(idle, len(indices)))
+
+    def cancel_tasks(self) -> None:
+        if self._futures:
+            self._client.cancel([future for items in self._futures.values() for future in items])
+
+    async def _receive_outcome(self, index: int, future: Any) -> None:
+        """Each download has its own coroutine, so that a silent worker does not block the rest."""
+        try:
+            outcome = await future
+        except KilledWorker as error:
+            outcome = ClusterError(
+                f"{error.allowed_failures + 1} Dask workers died while they ran task {index} of "
+                f"{self._name}, the last at {error.last_worker.address}; see their logs, and check "
+                "their --memory-limit"
+            )
+        except (CancelledError, asyncio.CancelledError) as error:
+            outcome = ClusterError(f"the Dask scheduler has stopped or cancelled a task: {error}")
+        except ImportError as error:
+            outcome = EngineUsageError(str(error))
+        except Exception as error:
+            is_raised_by_task = future.status == "error"
+            outcome = error if is_raised_by_task else ClusterError(f"Dask has failed: {error!r}")
+        self._finished.put((index, outcome))

@@ -1,0 +1,79 @@
+"""Files that all tasks read. Each machine downloads one from an object store only once."""
+
+import fcntl
+import functools
+import hashlib
+import tempfile
+from collections.abc import Callable, Iterator, Mapping
+from contextlib import contextmanager
+from contextvars import ContextVar
+from pathlib import Path
+from typing import NamedTuple
+
+from exactring.errors import InputError
+from exactring.object_store import S3Path
+from exactring.object_store.client import MAX_ATTEMPT_COUNT
+from exactring.object_store.operations import read_range
+from exactring.system.files import TEMPORARY_SUFFIX, open_output
+
+SHARED_NAME_PREFIX = "shared-"  # the file's SHA-256 follows
+_READ_BYTES = 16 << 20
+
+
+class WorkerFiles(NamedTuple):
+    cache_directory: Path  # common to the workers of a machine, and deleted with the engine
+    copies: Mapping[str, Path]  # by the client's path, the results of Engine.share_file
+
+
+worker_files: ContextVar[WorkerFiles | None] = ContextVar("worker_files", default=None)
+
+
+def fetch_shared_file(path: Path, sha256: str | None = None) -> Path:
+    """Return where a task reads the client's path, which was passed to Engine.share_file.
+
+    An object needs no such call. With its sha256, it is cached on the machine too.
+    """
+    if (files := worker_files.get()) is None:
+        return path
+    if copy := files.copies.get(str(path)):
+        path, sha256 = copy, copy.name.removeprefix(SHARED_NAME_PREFIX)
+    if not isinstance(path, S3Path) or sha256 is None:
+        return path
+    return cache_on_machine(sha256, functools.partial(_download_file, path, sha256))
+
+
+def cache_on_machine(identity: str, write_file: Callable[[Path], None]) -> Path:
+    """Return the file that write_file has created atomically in one worker of this machine."""
+    files = worker_files.get()
+    assert files is not None, "only a task of a distributed engine has a cache"
+    files.cache_directory.mkdir(0o700, parents=True, exist_ok=True)
+    path = files.cache_directory / hashlib.sha256(identity.encode()).hexdigest()
+    with path.with_suffix(".lock").open("ab") as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        if not path.exists():
+            write_file(path)
+    return path
+
+
+@contextmanager
+def create_task_directory(parent: Path | None = None) -> Iterator[Path]:
+    """Yield a temporary directory: in the cache of a Dask worker, or else in parent."""
+    if files := worker_files.get():
+        (parent := files.cache_directory).mkdir(0o700, parents=True, exist_ok=True)
+    with tempfile.TemporaryDirectory(".part", "exactring-", parent, True) as name:
+        yield Path(name)
+
+
+def _download_file(source: S3Path, sha256: str, target: Path) -> None:
+    version, temporary = source.stat(), target.with_suffix(TEMPORARY_SUFFIX)
+    for _ in range(MAX_ATTEMPT_COUNT):
+        digest = hashlib.sha256()
+        with open_output(temporary, "wb") as file:
+            for offset in range(0, version.st_size, _READ_BYTES):
+                content = read_range(version, offset, min(_READ_BYTES, version.st_size - offset))
+                digest.update(content)
+                file.write(content)
+        if digest.hexdigest() == sha256:
+            temporary.replace(target)
+            return
+    raise InputError(f"{source} was altered: its SHA-256 is not {sha256}")
