@@ -13,7 +13,8 @@ from exactring.cluster.capacity import (
 )
 from exactring.datasets.source import open_source
 from exactring.errors import InputError
-from exactring.job.layout import Layout
+from exactring.job.layout import STATE_BYTES_PER_VALUE, Layout
+from tests.support.commands import run_command, run_json_command, write_job_file
 from tests.support.jobs import build_job
 
 DENSE_JOB = build_job(
@@ -162,3 +163,14 @@ def test_spare_copies_are_listed_if_a_non_holder_exists(machine_count, spare_cou
 def test_a_lone_computing_worker_sends_its_totals_to_the_other_holders():
     capacity = estimate(worker_count=1, machine_count=3)
     assert capacity.sent_bytes_per_machine_and_step == pytest.approx(2 * 2.1 * 21_510_145, 0.01)
+
+
+def test_plan_sizes_the_stable_machines_for_the_loss_of_one(tmp_path):
+    arguments = "plan", write_job_file(tmp_path / "job.toml"), "--workers", 64, "--machines", 64
+    result = run_json_command(*arguments, "--stable-machines", 5)
+    share = STATE_BYTES_PER_VALUE * result["parameter_count"] / 4
+    own_bytes = result["disk_bytes_per_worker"] + result["spare_disk_bytes_per_worker"]
+    assert result["disk_bytes_per_stable_machine"] == own_bytes + 2 * share
+    own_bytes = result["disk_bytes_per_worker_and_archive"]
+    assert result["disk_bytes_per_stable_machine_and_archive"] == own_bytes + share
+    assert "exceeds" in run_command(*arguments, "--stable-machines", 65, exit_code=2).stderr

@@ -33,6 +33,7 @@ class Cluster(Scenario):
         thread_count=1,
         holder_only_machines=(),
         zones=None,
+        stable_count=None,
         coordinator_count=1,
         min_workers=1,
         options=(),
@@ -53,7 +54,7 @@ class Cluster(Scenario):
         self._thread_count = thread_count
         self._holder_only_machines = set(holder_only_machines)
         self.options, self._zones = options, zones or {}
-        self._mounts_disks = mounts_disks
+        self._mounts_disks, self._stable_count = mounts_disks, stable_count
         self.credentials = directory / "credentials" if is_isolated or uses_tls else None
         if self.credentials:
             run_command(*PRODUCT, "credentials", "--output", self.credentials)
@@ -165,6 +166,8 @@ class Cluster(Scenario):
         command += ["--workers", self._get_worker_count(host), "--threads", self._thread_count]
         command += ["--holder-only"] * (host in self._holder_only_machines)
         command += ["--zone", self._zones[host]] if host in self._zones else []
+        if self._stable_count is not None and self.machines.index(host) >= self._stable_count:
+            command.append("--preemptible")
         return command + self.credential_options
 
     def _build_etcd_command(self, host, address, directory):

@@ -58,6 +58,20 @@ def test_all_holders_of_a_chunk_are_destroyed(start_cluster):
     assert list_sources(cluster)[-1] == "disk"
 
 
+@pytest.mark.parametrize("crashed_hosts", [(), ("coordinator-0",)])
+def test_all_preemptible_machines_are_destroyed(start_cluster, crashed_hosts):
+    options = "--archive-interval", 50, "--spare-copies", 1, "--replicas", 2
+    cluster = start_cluster(machine_count=8, stable_count=3, min_workers=5, options=options)
+    stable, preemptible = set(cluster.machines[:3]), cluster.machines[3:]
+    cluster.wait_for_step(51)
+    wait_until(lambda: all(map(stable.intersection, faults.find_holders(cluster, 50))), TIMEOUT_S)
+    with faults.crash_hosts(cluster, *crashed_hosts):
+        destroy_machines(cluster, preemptible)
+    cluster.start_hosts(*(f"machine-{index}" for index in range(8, 11)))
+    cluster.finish()
+    assert "initial" not in list_sources(cluster)[-2:] and not list_events(cluster, "retired")
+
+
 def test_export_waits_until_a_stopped_job_has_recomputed_a_lost_chunk(start_cluster):
     cluster = start_cluster(machine_count=5, options=("--replicas", 2))
     cluster.run_product("stop", cluster.urls)

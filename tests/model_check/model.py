@@ -11,7 +11,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from exactring.cluster import protocol
-from exactring.cluster.consensus import acceptance, quorum
+from exactring.cluster.consensus import acceptance, quorum, stable_voters
 from exactring.cluster.consensus.head import Evidence, Report, choose_head
 from exactring.cluster.control.commit import voters
 from exactring.job.spec import Exclusion
@@ -39,6 +39,7 @@ class Configuration(NamedTuple):
     has_backup: bool = False  # every leader finds the last publication in --backup
     may_retired_return: bool = False  # retired machines may answer leaders that do not know that
     detects_rollback: bool = False  # as after a restore of files, but not of a block device
+    preemptible_count: int = 0  # the first machines; two of the others are always usable
 
 
 class Record(NamedTuple):
@@ -52,6 +53,7 @@ class Record(NamedTuple):
     run_id: int = 0
     retired_disk_ids: frozenset[str] = frozenset()
     zone_members: tuple[tuple[MachineId, ...], ...] = ()
+    has_stable_machines: bool = False
 
     head_step = property(lambda self: self.step)
     public_run_id = property(lambda self: self.run_id)
@@ -67,6 +69,7 @@ class Head(NamedTuple):
     memberships: tuple[tuple[MachineId, ...], ...]
     revisions: tuple[int, ...]
     run_id: int | None  # None for a new run
+    has_stable_machines: bool = False
 
 
 class Knowledge(NamedTuple):
@@ -140,6 +143,7 @@ class Model:
         groups = _group_symmetric_machines(state, self._configuration.zones)
         self._check_elections(state, groups)
         self._check_zone_losses(state)
+        self._check_preemption(state)
         if state.record_count < self._configuration.record_count:
             if len(state.leaders) <= self._configuration.election_count:
                 yield from self._list_elections(state, groups)
@@ -189,13 +193,37 @@ class Model:
         zones = self._configuration.zones
         for lost_zone in set(zones):
             disks = [d for d, zone in zip(state.disks, zones, strict=True) if zone != lost_zone]
-            contents = tuple(disk.content for disk in disks)
-            head = self._find_head(contents, Knowledge(state.publications[-1], True), frozenset())
-            machines = [disk.machine for disk in disks]
-            if head is None or any(
-                quorum.find_missing_writers(members, machines, ()) for members in head.memberships
-            ):
+            if not self._can_resume(state, disks):
                 raise InvariantError(f"no quorum outlives zone {lost_zone}")
+
+    def _check_preemption(self, state):
+        """Once a record of three stable machines is published, no preemptible one is needed."""
+        stable_disks = state.disks[self._configuration.preemptible_count :]
+        is_due = any(record.has_stable_machines for record in state.publications)
+        if is_due and not self._can_resume(state, stable_disks):
+            raise InvariantError("no quorum outlives the preemptible machines")
+
+    def _can_resume(self, state, disks):
+        contents = tuple(disk.content for disk in disks)
+        head = self._find_head(contents, Knowledge(state.publications[-1], True), frozenset())
+        machines = [disk.machine for disk in disks]
+        return head is not None and not any(
+            quorum.find_missing_writers(members, machines, ()) for members in head.memberships
+        )
+
+    def _list_stable_flags(self, head, member_indices):
+        """Return each has_stable_machines with which the product may choose member_indices."""
+        configuration, had_stable = self._configuration, head.has_stable_machines
+        if not (preemptible_count := configuration.preemptible_count):
+            return {False}
+        member_count = sum(index >= preemptible_count for index in member_indices)
+        counts = range(max(2, member_count), configuration.machine_count - preemptible_count + 1)
+        return {
+            stable_voters.has_stable_machines(had_stable, count)
+            for count in counts
+            if member_count == len(member_indices)
+            or not stable_voters.excludes_preemptible(had_stable, count)
+        }
 
     def _is_spread_over_zones(self, member_indices):
         """The product may choose any machines of a zone, but only so many."""
@@ -294,7 +322,8 @@ class Model:
                 *_list_subsets(inside),
                 *(member_indices + s for s in _list_subsets(outside)),
             ]
-            for (step, revisions), indices in itertools.product(contents, targets):
+            flags = self._list_stable_flags(head, member_indices)
+            for (step, revisions), indices, flag in itertools.product(contents, targets, flags):
                 order = leader.promise[0], leader.sequence + 1
                 record = Record(
                     order,
@@ -305,6 +334,7 @@ class Model:
                     head.run_id,
                     retired,
                     self._zone_members,
+                    flag,
                 )
                 yield from self._write_record(state, leader, record, indices)
 
@@ -314,7 +344,11 @@ class Model:
             for index in indices
             if self._accepts_record(state.disks[index].record, leader.promise, record)
         }
-        head = leader.head._replace(step=record.step, revisions=record.revisions)
+        head = leader.head._replace(
+            step=record.step,
+            revisions=record.revisions,
+            has_stable_machines=record.has_stable_machines,
+        )
         leader = leader._replace(sequence=leader.sequence + 1, head=head)
         state = _replace_disks(state, disks)._replace(record_count=state.record_count + 1)
         names = [member.name for member in record.members]
@@ -415,7 +449,13 @@ def _find_head(heard, knowledge, retired):
         return None
     if (newest := decision.newest) is None:
         return Head(0, (), (), None) if len(heard) >= 2 else None
-    return Head(newest.step, decision.memberships, newest.revisions, newest.run_id)
+    return Head(
+        newest.step,
+        decision.memberships,
+        newest.revisions,
+        newest.run_id,
+        newest.has_stable_machines,
+    )
 
 
 def _is_adoptable(record, published):

@@ -2,7 +2,7 @@ import itertools
 
 import pytest
 
-from exactring.cluster.consensus import quorum
+from exactring.cluster.consensus import quorum, stable_voters
 from exactring.cluster.control.commit import voters
 from exactring.storage.commit_record import MachineId
 from tests.model_check import model
@@ -27,6 +27,7 @@ SMALL_CONFIGURATIONS = {
     "retirement_and_lost_store": Configuration(
         3, 3, 0, 2, has_lost_store=True, max_retired_count=2
     ),
+    "preemptible": Configuration(4, 2, 0, 2, preemptible_count=1),
     "zones": Configuration(5, 3, 0, 2, zones="abcab"),
     "zones_store_and_disk": Configuration(6, 3, 0, 1, True, ROLLBACK, zones="abcabc"),
     "retired_machines_return": Configuration(
@@ -52,6 +53,8 @@ LARGE_CONFIGURATIONS = {
     "first_record_and_disk": Configuration(3, 3, 1, 2, disk_faults=ROLLBACK, is_new_run=True),
     "revision_and_disk": Configuration(3, 3, 1, 2, disk_faults=ROLLBACK, has_revisions=True),
     "revision_and_store": Configuration(3, 3, 1, 2, has_faulty_store=True, has_revisions=True),
+    "preemptible_majority": Configuration(5, 3, 0, 2, preemptible_count=2),
+    "preemptible_and_election": Configuration(4, 2, 1, 2, preemptible_count=1),
     "zones_and_election": Configuration(5, 3, 1, 2, zones="abcab"),
     "restored_files_2_records": Configuration(4, 3, 0, 2, True, ROLLBACK, 3, detects_rollback=True),
     "retirement_2_records": Configuration(3, 3, 1, 2, max_retired_count=2),
@@ -184,3 +187,9 @@ def test_published_membership_counts_beside_an_abandoned_record_of_a_higher_epoc
     machines = tuple(MachineId(f"m{index}", f"d{index}") for index in range(4))
     abandoned, published = Record((2, 1), 0, machines[:2]), Record((1, 2), 0, machines[2:])
     assert quorum.list_live_memberships(abandoned, [published]) == (machines[:2], machines[2:])
+
+
+def test_preemptible_machines_must_not_vote_again_beside_two_stable_ones(monkeypatch):
+    monkeypatch.setattr(stable_voters, "MIN_STABLE_COUNT", 3)
+    with pytest.raises(InvariantError, match="no quorum outlives the preemptible machines"):
+        search_states(SMALL_CONFIGURATIONS["preemptible"])

@@ -19,6 +19,8 @@ SCENARIOS = {
     "unequal_zones": Scenario(zones="aab-", min_machine_count=4, has_stop=True),
     "notices": Scenario(has_notices=True, min_machine_count=5),
     "notices_in_zones": Scenario(has_notices=True, zones="ab", min_machine_count=5),
+    "preemptible": Scenario(min_machine_count=6, stable_count=3),
+    "preemptible_in_zones": Scenario(6, stable_count=3, zones="abc", has_notices=True),
     "non_voters": Scenario(min_machine_count=18),
 }
 

@@ -100,6 +100,7 @@ class Worker(SupervisedProcess):
             hello = protocol.Hello(
                 machine=MachineId(self.host, self.disk.disk_id),
                 zone=self._world.zones[self.host],
+                is_preemptible=self.host in self._world.preemptible_names,
                 worker_index=self._index,
                 machine_worker_count=self._worker_count,
                 host=self.host,

@@ -44,6 +44,7 @@ class Scenario(NamedTuple):
     timeout_s: float = 1.0
     has_notices: bool = False  # some machines receive SIGTERM, and return with their disks
     zones: str = ""  # new machines take turns in these, one for each character; "-" is no zone
+    stable_count: int | None = None  # all later machines are preemptible; None: no machine is
     replicas: int | None = None  # None: drawn at random
     spare_copies: int | None = None
     step_count: int = STEP_COUNT
@@ -89,6 +90,7 @@ class World:
         self.supervisors = {}  # by machine name
         self.refusals, self.final_status = {}, None
         self.zones, self.free_byte_counts = {}, {}  # by machine name
+        self.preemptible_names = set()
         self._ids, self._rings = itertools.count(), set()
         self._written_disks = defaultdict(set)  # by (step, chunk)
         self._written_zones = defaultdict(set)  # likewise
@@ -136,9 +138,12 @@ class World:
         if host not in self.coordinators or not self.coordinators[host].is_alive:
             self.coordinators[host] = Coordinator(self, host)
 
-    def add_machine(self, zone=None):
+    def add_machine(self, zone=None, is_stable=False):
         name, zones = self.create_id("machine"), zone or self.scenario.zones or "-"
         self.zones[name] = zones[len(self.zones) % len(zones)].strip("-") or None
+        stable_count = self.scenario.stable_count
+        if not is_stable and stable_count is not None and len(self.zones) > stable_count:
+            self.preemptible_names.add(name)
         self.disks[name] = Disk(self.create_id("disk"))
         self.workers[name] = [None] * (
             self.scenario.worker_count or self.clock.random.randint(1, 2)

@@ -121,6 +121,14 @@ def run_coordinator(
     archive_interval: run_options.ArchiveIntervalOption = None,
     backup_path: run_options.BackupOption = None,
     backup_interval_s: run_options.BackupIntervalOption = DEFAULT_BACKUP_INTERVAL_S,
+    retire_after_s: Annotated[
+        float | None,
+        Option(
+            "--retire-after",
+            metavar="SECONDS",
+            help="Retire machines whose absence has blocked the job for this long.",
+        ),
+    ] = None,
     collective: run_options.CollectiveOption = None,
     is_flat_ring: run_options.FlatRingOption = False,
     recompute_fraction: run_options.RecomputeFractionOption = DEFAULT_RECOMPUTE_FRACTION,
@@ -190,6 +198,7 @@ def run_coordinator(
         archive_interval=archive_interval,
         backup_path=backup_path,
         backup_interval_s=backup_interval_s,
+        retire_after_s=retire_after_s,
         collective=run_options.choose_collective(collective, is_flat_ring),
         recompute_fraction=recompute_fraction,
     )
@@ -251,6 +260,13 @@ def run_worker(
             help="Machines that can fail together, such as an availability zone or a rack.",
         ),
     ] = None,
+    is_preemptible: Annotated[
+        bool,
+        Option(
+            "--preemptible",
+            help="The machine can vanish with many others, so it leaves voting to stable ones.",
+        ),
+    ] = False,
     listen: Annotated[
         str | None,
         Option(
@@ -293,6 +309,7 @@ def run_worker(
             data_directory=data_directory.absolute(),
             machine=socket.gethostname() if machine is None else machine,
             zone=zone,
+            is_preemptible=is_preemptible,
             machine_worker_count=worker_count,
             thread_count=thread_count or min(choose_worker_threads(worker_count), MAX_THREAD_COUNT),
             computes=not is_holder_only,

@@ -7,6 +7,7 @@ from typer import Option
 
 from exactring.cli import options, run_options
 from exactring.cli.output import print_result
+from exactring.cluster.consensus.stable_voters import REQUIRED_STABLE_COUNT
 from exactring.cluster.launch.local_cluster import MAX_WORKER_COUNT, choose_machine_count
 from exactring.cluster.run_checks import check_range
 from exactring.cluster.settings import DEFAULT_RECOMPUTE_FRACTION
@@ -24,6 +25,14 @@ def run_plan(
         int,
         Option("--replicas", min=2, max=MAX_WORKER_COUNT, help="Machines that hold each chunk."),
     ] = 3,
+    stable_machine_count: Annotated[
+        int | None,
+        Option(
+            "--stable-machines",
+            min=REQUIRED_STABLE_COUNT,
+            help="Size the disks of this many machines, if all others are --preemptible.",
+        ),
+    ] = None,
     core_count: Annotated[
         int | None,
         Option("--cores", min=1, help="Cores of each machine; by default one per thread."),
@@ -60,6 +69,7 @@ def run_plan(
         DEFAULT_GIGAOPS_PER_CORE,
         Hardware,
         estimate_capacity,
+        estimate_stable_disks,
         find_cheapest_hardware,
         find_fewer_machines,
     )
@@ -100,8 +110,10 @@ def run_plan(
         "worker_count": hardware.worker_count,
         "thread_count": hardware.thread_count,
         "machine_count": hardware.machine_count,
-        **msgspec.structs.asdict(estimate_capacity(job, layout, hardware)),
+        **msgspec.structs.asdict(capacity := estimate_capacity(job, layout, hardware)),
     }
+    if stable_machine_count is not None:
+        result |= estimate_stable_disks(layout, hardware, capacity, stable_machine_count)
     if machine_count := find_fewer_machines(job, layout, hardware):
         result["equally_fast_machine_count"] = machine_count
         result["machine_advice"] = (

@@ -173,6 +173,24 @@ def estimate_capacity(job: Job, layout: Layout, hardware: Hardware) -> Capacity:
     )
 
 
+def estimate_stable_disks(
+    layout: Layout, hardware: Hardware, capacity: Capacity, stable_count: int
+) -> dict[str, int]:
+    """Return a stable machine's disk space, which suffices after the loss of another one."""
+    if stable_count > hardware.machine_count:
+        raise InputError(f"--stable-machines exceeds the {hardware.machine_count} machines")
+    share = layout.parameter_count * STATE_BYTES_PER_VALUE / (stable_count - 1)
+    worker_count = _count_machine_workers(hardware)
+    save_bytes = capacity.disk_bytes_per_worker + capacity.spare_disk_bytes_per_worker
+    archive_bytes = capacity.disk_bytes_per_worker_and_archive
+    return {
+        "disk_bytes_per_stable_machine": round(
+            worker_count * save_bytes + _SPARE_SAVE_COUNT * share
+        ),
+        "disk_bytes_per_stable_machine_and_archive": round(worker_count * archive_bytes + share),
+    }
+
+
 def find_cheapest_hardware(
     job: Job, layout: Layout, hardware: Hardware, deadline_hours: float
 ) -> Hardware:

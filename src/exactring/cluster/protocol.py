@@ -154,6 +154,10 @@ class Refusal(Message, frozen=True):
     message: str
 
 
+class ReplaceHistory(Message, frozen=True):
+    """The machine's disk id is retired. It renames its history, and restarts with a new one."""
+
+
 class SwitchRun(Message, frozen=True):
     """Make the machine's current run inactive, and restart its workers."""
 
@@ -409,6 +413,7 @@ class Hello(Message, frozen=True, kw_only=True):
     machine: MachineId
     directory_id: str = ""  # unlike the disk id, it differs for a copy of the data directory
     zone: str | None = None
+    is_preemptible: bool = False
     worker_index: Natural
     machine_worker_count: Positive
     host: str
@@ -612,6 +617,7 @@ CoordinatorMessage = (
     | LedgerPage
     | Welcome
     | Refusal
+    | ReplaceHistory
     | SwitchRun
     | ConfirmEpoch
     | Survey

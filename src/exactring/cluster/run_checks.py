@@ -79,6 +79,7 @@ def check_run_settings(run: RunSettings) -> None:
         ("spare_copies", options.spare_copies, 0, MAX_COUNT),
         ("save_interval", options.save_interval_s, 0.0, MAX_DURATION_S),
         ("backup_interval", options.backup_interval_s, 0.0, MAX_DURATION_S),
+        ("retire_after", options.retire_after_s, float(options.failure_timeout_s), MAX_DURATION_S),
         ("archive_interval", options.archive_interval, 1, MAX_COUNT),
     ):
         if value is not None:

@@ -39,6 +39,9 @@ class RunOptions:
     # directory or object store that outlives the cluster (journal/backups.md).
     backup_path: Path | None = None
     backup_interval_s: float = DEFAULT_BACKUP_INTERVAL_S
+    # Retires absent voters without an operator. It is off because only the user knows when a
+    # machine will not return; set it in an unattended job (journal/unattended-coordinator.md).
+    retire_after_s: float | None = None
     # "direct" has fewer hops and more links than the rings, and is about as fast; try it where
     # latency is high (journal/striped-rings.md). "flat-ring" is one ring over all workers. It is
     # off because it pays 2(N-1) hop latencies; use it as a baseline (journal/ring-shape.md).
@@ -174,6 +177,7 @@ class WorkerSettings:
     data_directory: Path
     machine: str
     zone: str | None = None  # machines of one zone may fail together
+    is_preemptible: bool = False  # it may vanish with all other such machines
     worker_index: int = 0
     machine_worker_count: int = 1
     thread_count: int = 1

@@ -138,6 +138,7 @@ class CommitRecord(Struct, frozen=True, kw_only=True):
     absent: Membership = ()  # some lost machines, which the status goes on naming until retired
     # If zones leave fewer than five voters: some machines of each zone, its voters first.
     zone_members: tuple[Membership, ...] = ()
+    has_stable_machines: bool = False  # three that are not preemptible have been usable at once
     retired_disk_ids: tuple[str, ...] = ()
     blames: tuple[Blame, ...] = ()
     retained_runs: tuple[RetainedRun, ...] = ()  # the other runs of the machines, oldest first

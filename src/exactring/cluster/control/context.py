@@ -25,6 +25,8 @@ class Context:
     retired_disk_ids: set[str] = field(default_factory=set)
     leaving_machines: frozenset[str] = frozenset()  # by name; they get no chunk, copy or vote
     low_space_machines: tuple[str, ...] = ()  # by name, while they prevent a spare save
+    # By name: when a stable machine last had no room for a chunk that no other one had.
+    stable_full_at_s: dict[str, float] = field(default_factory=dict)
     failure: Failure | None = None  # ends this term's work; a restart may try again
     relayed_plan: PlanContent | None = None  # the last one, for workers whose source fails
     failed_check_count: int = 0  # these two go into each plan

@@ -1,7 +1,8 @@
-"""Whether a leader should resign when some workers reach only other coordinators."""
+"""Whether a leader needs absent machines, so that it should resign or retire them."""
 
 from exactring.cluster.chunk_listing import count_listed_chunks
 from exactring.cluster.consensus.quorum import find_missing_writers
+from exactring.cluster.control.health.failure_policy import find_shortage
 from exactring.cluster.control.reporting import describe_state
 from exactring.cluster.control.term_state import TermState
 from exactring.cluster.status import FINAL_STATES
@@ -22,3 +23,15 @@ def needs_absent_machines(term: TermState) -> bool:
             if chunk_count < term.context.layout.chunk_count:
                 return True
     return False
+
+
+def list_blocking_machines(term: TermState) -> list[str]:
+    """Return the absent voters that alone keep the connected machines from training."""
+    machines = term.roster.machines
+    staying = [machine for machine in machines.values() if not machine.is_leaving]
+    if describe_state(term)[0] != "paused" or find_shortage(term.context, staying):
+        return []
+    names = (term.publisher or term.discovery).missing_machines
+    known_names = {machine.name for machine in term.list_known_machines()}
+    has_record = term.publisher is not None or term.discovery.newest is not None
+    return [name for name in names if has_record and name in known_names and name not in machines]

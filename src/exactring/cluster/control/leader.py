@@ -22,7 +22,7 @@ from exactring.cluster.control.copies.external_checkpoints import ExternalCheckp
 from exactring.cluster.control.copies.repair import Repair
 from exactring.cluster.control.events import Action, Event, Term
 from exactring.cluster.control.health.findings import Finding
-from exactring.cluster.control.isolation import needs_absent_machines
+from exactring.cluster.control.isolation import list_blocking_machines, needs_absent_machines
 from exactring.cluster.control.membership.handover import Handover
 from exactring.cluster.control.membership.recovery import Recovery
 from exactring.cluster.control.memory_checks import check_entry
@@ -142,6 +142,9 @@ class Leader:
 
     def needs_absent_machines(self) -> bool:
         return needs_absent_machines(self._state)
+
+    def list_blocking_machines(self) -> list[str]:
+        return list_blocking_machines(self._state)
 
     def list_machine_names(self) -> list[str]:
         return sorted({machine.name for machine in self._state.list_retirable_machines()})

@@ -8,6 +8,7 @@ from typing import NamedTuple
 
 from exactring.cluster import protocol
 from exactring.cluster.chunk_listing import ChunkListing
+from exactring.cluster.consensus.stable_voters import REQUIRED_STABLE_COUNT
 from exactring.cluster.control.context import Context
 from exactring.cluster.control.copies.zones import ZoneCapacity
 from exactring.cluster.control.events import Close
@@ -89,6 +90,7 @@ class Machine:
     listing: ChunkListing = field(default_factory=ChunkListing)
     disk_usages: deque[DiskUsage] = field(default_factory=lambda: deque(maxlen=DISK_USAGE_COUNT))
     copied_order: tuple[int, int] = (0, 0)  # of a record that it has copied since it sent state
+    is_preemptible: bool = False
     is_detached: bool = False  # it is leaving, and only its disk still matters
     # By machine of another name with this disk id: the time of its first attempt to connect.
     claimed_at_s: dict[MachineId, float] = field(default_factory=dict)
@@ -138,15 +140,19 @@ class SpareCapacity:
     machine_count: int
     worker_count: int
     zones: ZoneCapacity
+    stable_count: int
 
     def take_machine(self, machine: Machine, keeps_zones: bool) -> bool:
         """Subtract the usable machine and return True, unless the job needs it."""
         worker_count = count_computing_workers(machine)
         if self.machine_count < 1 or self.worker_count < worker_count:
             return False
+        if keeps_zones and not machine.is_preemptible and self.stable_count < 1:
+            return False
         if keeps_zones and not self.zones.take_machine(machine.id.name):
             return False
         self.machine_count -= 1
+        self.stable_count -= not machine.is_preemptible
         self.worker_count -= worker_count
         return True
 
@@ -175,7 +181,7 @@ class Roster:
             context.actions.append(Close(connection_id))  # it tries again
             return
         if problem := self._find_admission_problem(hello):
-            context.send(connection_id, protocol.Refusal(problem))
+            context.send(connection_id, self._create_refusal(hello.machine, problem))
             context.actions.append(Close(connection_id))
             return
         connected = machine.choose_worker().hello if machine else hello
@@ -198,7 +204,7 @@ class Roster:
         self._machines_by_disk_id[machine.id.disk_id] = machine
         worker = Worker(connection_id, hello, context.now_s, machine.listing)
         self.workers[connection_id] = machine.workers[hello.worker_index] = worker
-        machine.is_stale = True
+        machine.is_stale, machine.is_preemptible = True, hello.is_preemptible
         self.lost_at_s.pop(hello.machine.name, None)
         self.changed_at_s = self.unplanned_change_at_s = context.now_s
         self.largest_ring_size = max(self.largest_ring_size, hello.ring_size)
@@ -231,7 +237,7 @@ class Roster:
     def refuse(self, machine: Machine, message: str) -> None:
         self._context.log("machine_refused", machine=machine.id.name, reason=message)
         for worker in list(machine.workers.values()):
-            self._context.send(worker.connection_id, protocol.Refusal(message))
+            self._context.send(worker.connection_id, self._create_refusal(machine.id, message))
             self.disconnect(worker)
 
     def get_machine(self, worker: Worker) -> Machine:
@@ -308,10 +314,12 @@ class Roster:
 
     def count_spare_capacity(self) -> SpareCapacity:
         usable, min_workers = self.list_usable(), self._context.run.options.min_workers
+        stable_count = sum(not machine.is_preemptible for machine in usable)
         return SpareCapacity(
             len(usable) - 2,
             sum(map(count_computing_workers, usable)) - min_workers,
             ZoneCapacity({machine.id.name: machine.zone for machine in usable}),
+            stable_count - REQUIRED_STABLE_COUNT * (stable_count < len(usable)),
         )
 
     def report_finding(self, finding: Finding, spare: SpareCapacity | None = None) -> bool:
@@ -402,6 +410,12 @@ class Roster:
         for finding in self.disk_stalls.find_hung_disks(stalls_s, {m.id: m.zone for m in counted}):
             self.report_finding(finding)
         return silent_workers
+
+    def _create_refusal(self, machine_id: MachineId, message: str) -> protocol.CoordinatorMessage:
+        context = self._context
+        if context.run.options.retire_after_s and machine_id.disk_id in context.retired_disk_ids:
+            return protocol.ReplaceHistory()
+        return protocol.Refusal(message)
 
     def _is_following(self, machine: Machine) -> bool:
         return bool(machine.workers) and not machine.is_detached and self.has_promised(machine)

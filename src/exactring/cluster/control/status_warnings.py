@@ -1,6 +1,9 @@
 """What the status adds to its reason, because the state alone would look healthier than it is."""
 
+from exactring.cluster.consensus.stable_voters import MIN_STABLE_COUNT, REQUIRED_STABLE_COUNT
 from exactring.cluster.control.commit.discovery import EXPECTED_MACHINE_WAIT
+from exactring.cluster.control.commit.voters import list_stable_machines
+from exactring.cluster.control.copies.repair import RETRY_INTERVAL
 from exactring.cluster.control.health.stalls import format_names
 from exactring.cluster.control.roster import STALL_LIMIT
 from exactring.cluster.control.term_state import TermState
@@ -20,7 +23,33 @@ def add_warnings(term: TermState, state: State, reason: str | None) -> str | Non
     )
     low_space = _describe_low_space(term) if state == "running" else None
     adoption = _describe_blocked_adoption(term) if state == "running" else None
-    return "; ".join(filter(None, (reason, low_space, adoption, *conflicts))) or None
+    preemption = _describe_preemption_risk(term) if state == "running" else None
+    return "; ".join(filter(None, (reason, low_space, adoption, preemption, *conflicts))) or None
+
+
+def _describe_preemption_risk(term: TermState) -> str | None:
+    context, usable = term.context, term.roster.list_usable()
+    stable_count = sum(not machine.is_preemptible for machine in usable)
+    if stable_count == len(usable) or not (term.publisher and term.publisher.latest):
+        return None
+    record = term.publisher.latest.record
+    if not (stable := list_stable_machines(usable, record)):
+        required_count = MIN_STABLE_COUNT if record.has_stable_machines else REQUIRED_STABLE_COUNT
+        return (
+            f"only {stable_count} of the {required_count} required stable machines are usable, so "
+            "preemptible ones vote, and losing most of them needs `retire`"
+        )
+    oldest_s = context.now_s - 2 * RETRY_INTERVAL * context.timeout_s
+    full = {name for name, at_s in context.stable_full_at_s.items() if at_s > oldest_s}
+    if names := [machine.id.name for machine in stable if machine.id.name in full]:
+        return (
+            f"the stable machines {format_names(names)} lack room for two saves and the archives, "
+            "so losing the preemptible ones may recompute from the backup or step 0"
+        )
+    zone, *other_zones = {machine.zone for machine in stable}
+    if zone and not other_zones and any(machine.zone != zone for machine in usable):
+        return f"all stable machines are in zone {zone}, so losing it needs `retire`"
+    return None
 
 
 def _describe_low_space(term: TermState) -> str | None:

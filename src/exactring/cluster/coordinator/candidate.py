@@ -25,6 +25,7 @@ from exactring.cluster.coordinator.internal_errors import (
     InternalErrors,
 )
 from exactring.cluster.coordinator.job_guard import JobGuard
+from exactring.cluster.coordinator.retirement import RetirementTimer, retire_machines
 from exactring.cluster.coordinator.storage import CoordinatorStorage, EventLog
 from exactring.cluster.coordinator.waiting_workers import WaitingWorkers
 from exactring.cluster.settings import CoordinatorSettings
@@ -59,6 +60,8 @@ class Candidate:
         self._event_log = event_log
         self._driver: LeaderDriver | None = None
         self.command_log = CommandLog(settings, storage)
+        retire_after_s = settings.run.options.retire_after_s
+        self._retirement_timer = RetirementTimer(retire_after_s) if retire_after_s else None
         self._may_lead_at_s = 0.0
         self._crash_count = self._stall_count = 0
         self._highest_step = -1  # that an ended term has published
@@ -121,6 +124,7 @@ class Candidate:
                 await self.command_log.record_publication(store.term_id)
             if self._settings.store_url is not None:
                 await self.waiting_workers.exchange_reports(self.driver)
+            await self._retire_overdue_machines()
         except StoreError as error:
             problem = str(error)
         if self._driver is not None and self._driver.term_id != store.term_id:
@@ -136,6 +140,13 @@ class Candidate:
         if problem is not None and self.problem is None:
             _logger.warning(problem)
         self.problem = problem
+
+    async def _retire_overdue_machines(self) -> None:
+        driver, timer = self.driver, self._retirement_timer
+        if driver is None or timer is None:
+            return
+        if names := timer.list_overdue_machines(driver.leader, time.monotonic()):
+            await retire_machines(driver, self.command_log, names, accepts_unknown_saves=False)
 
     async def _start_term(self, term_id: str) -> LeaderDriver:
         stored_record = await self._storage.read_stored_record()

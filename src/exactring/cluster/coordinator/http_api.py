@@ -13,7 +13,6 @@ from aiohttp.typedefs import Handler
 from exactring.cluster.control.events import (
     TICK_INTERVAL_S,
     ExportReported,
-    RetireRequested,
     StopRequested,
 )
 from exactring.cluster.control.leader import Leader
@@ -24,6 +23,7 @@ from exactring.cluster.coordinator.driver import LeaderDriver, TermEndedError
 from exactring.cluster.coordinator.file_routes import LeaderHandler, build_file_routes
 from exactring.cluster.coordinator.forwarding import FORWARDED_HEADER, Forwarder
 from exactring.cluster.coordinator.job_guard import REVISION_PATH, Revision
+from exactring.cluster.coordinator.retirement import retire_machines
 from exactring.cluster.coordinator.storage import EventLog
 from exactring.cluster.protocol import WAITING_HEADER, WORKER_PATH
 from exactring.cluster.settings import CoordinatorSettings
@@ -163,12 +163,8 @@ class HttpApi:
             )
         if not body.accept_unknown_saves and (problem := leader.find_retirement_problem(names)):
             raise web.HTTPConflict(text=problem)
-        machines = leader.find_machines(names, body.accept_unknown_saves)
         deadline_s = time.monotonic() + STOP_WAIT_S
-        await _store_command(
-            command_log.record_retirement(driver.term_id, machines, body.accept_unknown_saves)
-        )
-        driver.dispatch(RetireRequested(names, body.accept_unknown_saves))
+        await _store_command(retire_machines(driver, command_log, names, body.accept_unknown_saves))
         if publisher := leader.publisher:  # the voters store it too, if they can
             await _wait_until(lambda: driver.has_ended or publisher.is_idle, deadline_s)
         return _respond_with_json({"retired": names})

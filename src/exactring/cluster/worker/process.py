@@ -28,6 +28,7 @@ from exactring.cluster.worker.leader.machine_requests import (
     read_promise,
     record_job_end,
     restart_for_switch,
+    restart_without_history,
 )
 from exactring.cluster.worker.leader.peer_updates import PeerUpdater
 from exactring.cluster.worker.resources import Resources, Send
@@ -187,6 +188,7 @@ class _WorkerProcess:
             machine=self._machine,
             directory_id=self._directory_id,
             zone=settings.zone,
+            is_preemptible=settings.is_preemptible,
             worker_index=settings.worker_index,
             machine_worker_count=settings.machine_worker_count,
             host=self._resources.advertised_host,
@@ -295,6 +297,8 @@ class _WorkerProcess:
             case protocol.Refusal(refusal):
                 self._refusal = refusal
                 self._exit_requested.set()
+            case protocol.ReplaceHistory():
+                self._history_thread.submit(lambda: restart_without_history(resources))
             case protocol.SwitchRun():
                 disk_id, self._departure.is_switch_pending = self._machine.disk_id, True
                 self._history_thread.submit(lambda: restart_for_switch(resources, disk_id, message))

@@ -80,6 +80,12 @@ class HistoryStore(HistoryReader):
         with wait_for_lock(self._lock_path):
             self._state_file.expected_disk_id = self._create_empty_history().disk_id
 
+    def rename_retired_history(self) -> None:
+        """Raises DamagedHistoryError if another worker of the machine has already done it."""
+        with wait_for_lock(self._lock_path):
+            self._state_file.read_state()
+            self._create_empty_history(reason="retired")
+
     def delete_run(self) -> None:
         """Delete the history and the chunks, and the directory unless it has the user's files."""
         self.blobs.delete_all()
@@ -192,10 +198,12 @@ class HistoryStore(HistoryReader):
             update_run_entry(self.directory, lambda _: RunEntry())
         return None
 
-    def _create_empty_history(self, settings_hash: str | None = None) -> HistoryState:
+    def _create_empty_history(
+        self, settings_hash: str | None = None, reason: str = "damaged"
+    ) -> HistoryState:
         if self._history_directory.exists():
             self._history_directory.rename(
-                f"{self._history_directory}.damaged-{secrets.token_hex(4)}"
+                f"{self._history_directory}.{reason}-{secrets.token_hex(4)}"
             )
         create_directory(self._history_directory)
         state = HistoryState(disk_id=secrets.token_hex(16), settings_hash=settings_hash)

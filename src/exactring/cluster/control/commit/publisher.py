@@ -13,6 +13,7 @@ from exactring.cluster.consensus.quorum import (
     find_missing_writers,
     list_predecessors,
 )
+from exactring.cluster.consensus.stable_voters import has_stable_machines
 from exactring.cluster.control.commit.blob_transfer import (
     build_store_request,
     choose_list_holders,
@@ -21,7 +22,12 @@ from exactring.cluster.control.commit.blob_transfer import (
 from exactring.cluster.control.commit.discovery import Head
 from exactring.cluster.control.commit.proposal_stall import ProposalStall
 from exactring.cluster.control.commit.run_catalog import RunCatalog
-from exactring.cluster.control.commit.voters import SlowVoters, choose_voters, list_zone_members
+from exactring.cluster.control.commit.voters import (
+    SlowVoters,
+    choose_voters,
+    list_stable_machines,
+    list_zone_members,
+)
 from exactring.cluster.control.context import Context
 from exactring.cluster.control.copies.pinned_saves import PinnedSaves
 from exactring.cluster.control.events import Record
@@ -212,6 +218,11 @@ class Publisher:
             self._known_usable = usable
             known = *self.known_machines.values(), *(machine.id for machine in usable)
             self.known_machines = _index_by_name(known)
+            had_stable = self.latest.record.has_stable_machines
+            stable_count = sum(not machine.is_preemptible for machine in usable)
+            if has_stable_machines(had_stable, stable_count) != had_stable:
+                record = replace(self.latest.record, has_stable_machines=True)
+                self.latest = replace(self.latest, record=record)  # it needs no record of its own
         self._catalog.advance_adoptions()
         self._is_dirty |= self._catalog.has_changed
         if voters := self._choose_next_voters(self.latest, self._list_candidates()):
@@ -290,7 +301,9 @@ class Publisher:
             m.id.name for m in usable if m.id not in incumbents and m.is_leaving
         )
         staying = [machine for machine in usable if machine.id.name not in leaving]
-        candidates = self._slow_voters.list_candidates(staying if len(staying) >= 2 else usable)
+        staying = staying if len(staying) >= 2 else usable
+        eligible = list_stable_machines(staying, latest.record) or staying
+        candidates = self._slow_voters.list_candidates(eligible)
         voters = choose_voters(candidates, members, move_count=int(self._is_dirty))
         if self._proposal or self._is_dirty or self.published is None:
             return voters
@@ -305,6 +318,8 @@ class Publisher:
         absent_members = sorted(member for member in absent if member.disk_id not in retired)
         leaving = self._context.leaving_machines.difference(member.name for member in members)
         staying = [m for m in self._roster.list_usable() if m.id.name not in leaving]
+        eligible = list_stable_machines(staying, latest.record)
+        eligible = eligible if {m.id for m in eligible}.issuperset(members) else staying
         predecessors = list_predecessors(self._memberships, members)
         record = replace(
             latest.record,
@@ -315,7 +330,7 @@ class Publisher:
             predecessors=predecessors,
             retained_runs=self._catalog.propose_runs((members, *predecessors)),
             absent=tuple(absent_members[:MAX_RECORDED_ABSENT_COUNT]),
-            zone_members=list_zone_members(staying, members),
+            zone_members=list_zone_members(eligible, members),
             retired_disk_ids=tuple(sorted(retired)),
         )
         self.check_record()

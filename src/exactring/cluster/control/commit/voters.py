@@ -8,6 +8,7 @@ from exactring.cluster.consensus.quorum import (
     count_read_quorum,
     count_write_quorum,
 )
+from exactring.cluster.consensus.stable_voters import excludes_preemptible
 from exactring.cluster.control.context import Context
 from exactring.cluster.control.copies.zones import (
     Domain,
@@ -16,7 +17,7 @@ from exactring.cluster.control.copies.zones import (
     map_failure_domains,
 )
 from exactring.cluster.control.roster import Machine, is_copying_ledger
-from exactring.storage.commit_record import MachineId, Membership
+from exactring.storage.commit_record import CommitRecord, MachineId, Membership
 
 MIN_VOTER_COUNT = 3
 MAX_VOTER_COUNT = 15
@@ -103,6 +104,13 @@ class SlowVoters:
             elif machine.pending_request_worker is None:
                 self._late_once.remove(machine)
                 self._excluded_until_s.pop(machine, None)
+
+
+def list_stable_machines(machines: list[Machine], record: CommitRecord) -> list[Machine]:
+    """Return those of machines that vote for the preemptible ones; none if all machines vote."""
+    stable = [machine for machine in machines if not machine.is_preemptible]
+    is_exclusive = excludes_preemptible(record.has_stable_machines, len(stable))
+    return stable if is_exclusive and len(stable) < len(machines) else []
 
 
 def choose_voters(

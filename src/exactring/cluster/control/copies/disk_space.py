@@ -41,17 +41,24 @@ class CopyBudget:
         }
 
     def take_space(
-        self, is_permanent: bool, is_spare_save: bool, machine: str, chunk: int, is_required: bool
+        self,
+        is_permanent: bool,
+        is_spare_save: bool,
+        machine: str,
+        chunk: int,
+        is_required: bool,
+        *,
+        kept_byte_count: int = 0,
     ) -> bool:
         """Return whether chunk fits on machine, and then count it.
 
         A copy is_required if it is the second, or the first in a second zone. Saved data comes
         before later saves, so that one leaves room for only one of them. Any other copy that
-        is_permanent also leaves room for the later archives.
+        is_permanent also leaves room for the later archives. kept_byte_count adds to that room.
         """
         if (free_byte_count := self._free_byte_counts.get(machine)) is None:
             return True
-        reserved = self._save_bytes + is_permanent * self._archive_bytes
+        reserved = self._save_bytes + is_permanent * self._archive_bytes + kept_byte_count
         reserved = self._save_bytes // RESERVED_SAVE_COUNT if is_required else reserved
         has_headroom = is_spare_save and self._sizes[chunk] <= self._headrooms[machine]
         if free_byte_count - self._sizes[chunk] < reserved and not has_headroom:

@@ -6,10 +6,12 @@ from functools import partial
 
 from exactring.cluster import protocol
 from exactring.cluster.control.commit.publisher import Publisher
+from exactring.cluster.control.commit.voters import list_stable_machines
 from exactring.cluster.control.context import Context
 from exactring.cluster.control.copies.disk_space import CopyBudget
 from exactring.cluster.control.copies.placement import MIN_HOLDER_COUNT, place_copies
 from exactring.cluster.control.copies.spare_saves import NO_COPIES, SpareCopies, SpareSaves
+from exactring.cluster.control.copies.stable_copies import STABLE_SAVE_COUNT, place_stable_copies
 from exactring.cluster.control.copies.surplus import SurplusCopies
 from exactring.cluster.control.membership.generation import Generation
 from exactring.cluster.control.membership.restore import (
@@ -19,6 +21,7 @@ from exactring.cluster.control.membership.restore import (
     list_disk_chunks,
 )
 from exactring.cluster.control.roster import Machine, Roster, Worker
+from exactring.job.layout import STATE_BYTES_PER_VALUE
 from exactring.storage.commit_record import CheckpointId, CommitRecord, History
 
 PROMPT_ROUND_COUNT = 3  # after a change of machines; later rounds follow at RETRY_INTERVAL
@@ -153,7 +156,7 @@ class Repair:
                 )
                 copies = []
                 if inputs not in settled_inputs:
-                    copies = self._plan_copies(checkpoint, manifest, spare, take_space)
+                    copies = self._plan_copies(record, checkpoint, manifest, spare, take_space)
                 if not copies:
                     settled_inputs.add(inputs)
                 if not (copies or busy or self._leaving_machines):
@@ -180,10 +183,11 @@ class Repair:
 
     def _plan_copies(
         self,
+        record: CommitRecord,
         checkpoint: CheckpointId,
         manifest: bytes,
         spare: SpareCopies,
-        take_space: Callable[[str, int, bool], bool],
+        take_space: Callable[..., bool],
     ) -> list[tuple[Machine, protocol.Fetch]]:
         context, machines, leaving = self._context, self._machines, self._leaving_machines
         sources = [m for m in self._roster.machines.values() if self._roster.has_promised(m)]
@@ -193,9 +197,10 @@ class Repair:
             return []
         replica_count = context.run.options.count_replicas(len(zones), len(zones))
         spare_count = spare.copy_count if spare.receivers else 0
+        stable_copies = self._place_stable_copies(record, checkpoint, on_disk, take_space)
         missing = place_copies(
             context.layout,
-            {name: on_disk[name] for name in zones},
+            {name: on_disk[name] + stable_copies.get(name, []) for name in zones},
             zones,
             replica_count,
             # A notice is short, so only the copies that cannot wait are made within it.
@@ -205,6 +210,8 @@ class Repair:
             skipped_chunks=set().union(*(on_disk.get(name, ()) for name in leaving)),
             take_space=take_space,
         )
+        for name, stable_chunks in stable_copies.items():
+            missing.setdefault(name, []).extend(stable_chunks)
         planner = FetchPlanner(manifest)
         if external := context.external_checkpoints.find_copy(checkpoint, context.now_s):
             # One machine reads each chunk that none has; the next round makes its replicas.
@@ -225,6 +232,32 @@ class Repair:
             for fetch in planner.plan_fetches(name, chunks)
         ]
 
+    def _place_stable_copies(
+        self,
+        record: CommitRecord,
+        checkpoint: CheckpointId,
+        on_disk: dict[str, list[int]],
+        take_space: Callable[..., bool],
+    ) -> dict[str, list[int]]:
+        """They count as spare copies. Those of an archive leave room for the spare saves."""
+        context, stable = self._context, list_stable_machines(self._machines, record)
+        is_spare_save = checkpoint in record.spare_saves
+        is_retained = is_spare_save or checkpoint in record.archives
+        if self._leaving_machines or not (stable and is_retained):
+            return {}
+        busy = set(map(self._roster.get_machine, self._overdue | self._deleting))
+        receivers = [machine.id.name for machine in stable if machine not in busy]
+        save_count = 0 if is_spare_save else STABLE_SAVE_COUNT - len(record.spare_saves)
+        share = STATE_BYTES_PER_VALUE * context.layout.parameter_count // len(stable)
+        take_space = partial(take_space, is_required=False, kept_byte_count=save_count * share)
+        names = [machine.id.name for machine in stable]
+        copies, has_room = place_stable_copies(
+            context.layout, on_disk, names, receivers, take_space
+        )
+        if not has_room:
+            context.stable_full_at_s |= dict.fromkeys(receivers, context.now_s)
+        return copies
+
     def _is_older_spare_save_obsolete(self, published: History) -> bool:
         """Return whether the newer one has all copies for which the disks have room."""
         if len(published.record.spare_saves) < 2:
@@ -235,7 +268,12 @@ class Repair:
         copy_count = count_fewest_copies(on_disk.values(), self._context.layout.chunk_count)
         replica_count = self._context.run.options.count_replicas(len(machines), len(machines))
         spare_count = max(1, self._spares.count_copies(len(machines)))
-        return copy_count >= replica_count + (0 if checkpoint in self._settled else spare_count)
+        if checkpoint in self._settled:
+            return copy_count >= replica_count
+        stable = [on_disk[m.id.name] for m in list_stable_machines(machines, published.record)]
+        if stable and not count_fewest_copies(stable, self._context.layout.chunk_count):
+            return False
+        return copy_count >= replica_count + spare_count
 
 
 def _list_repaired_checkpoints(

@@ -11,6 +11,7 @@ from functools import partial
 from typing import NamedTuple
 
 from exactring.cluster.control.commit.publisher import Publisher
+from exactring.cluster.control.commit.voters import list_stable_machines
 from exactring.cluster.control.context import Context
 from exactring.cluster.control.copies.headroom import compute_headrooms
 from exactring.cluster.control.roster import Machine, Worker
@@ -162,7 +163,7 @@ class SpareSaves:
                 self._release_saves(publisher)
                 return False
         next_save_at_s = max(now_s, self._newest_at_s + self._save_interval_s)
-        interval_s = self._compute_interval_s(machines, lacks_copies=len(record.spare_saves) > 1)
+        interval_s = self._compute_interval_s(machines, record)
         if next_save_at_s < self._chosen_at_s + interval_s and not is_last:
             return False
         if step == 0:  # it is an archive, or needs no disk
@@ -226,10 +227,12 @@ class SpareSaves:
             if state.free_byte_count is None or state.free_byte_count > byte_counts[keys[machine]]
         )
 
-    def _compute_interval_s(self, machines: list[Machine], lacks_copies: bool) -> float:
+    def _compute_interval_s(self, machines: list[Machine], record: CommitRecord) -> float:
         byte_count = self.count_copies(len(machines)) * self._state_byte_count
         interval_s = min(MAX_INTERVAL_S, MAX_INTERVAL_IN_TIMEOUTS * self._context.timeout_s)
-        if not lacks_copies:
+        if len(record.spare_saves) < 2:  # the newest has its copies
             return interval_s - max(0.0, self._copy_duration_s - COPY_DURATION_SHARE * interval_s)
+        if stable := list_stable_machines(machines, record):
+            machines, byte_count = stable, self._state_byte_count
         thread_count = sum(w.hello.thread_count for m in machines for w in m.workers.values())
         return max(interval_s, byte_count / thread_count / MAX_RECEIVED_BYTES_PER_THREAD_S)

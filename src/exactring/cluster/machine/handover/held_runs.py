@@ -57,7 +57,7 @@ def _has_lost_history(path: Path) -> bool:
         Replica(path).read_disk_id()
     except DamagedHistoryError:
         return True
-    return any(path.glob("history.damaged-*"))
+    return any(path.glob("history.damaged-*")) or any(path.glob("history.retired-*"))
 
 
 def has_disk_id(directory: Path, disk_id: str) -> bool:

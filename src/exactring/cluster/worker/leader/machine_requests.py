@@ -66,6 +66,13 @@ def restart_for_switch(resources: Resources, disk_id: str, request: protocol.Swi
     os._exit(ProcessExit.SWITCH_REQUESTED)
 
 
+def restart_without_history(resources: Resources) -> NoReturn:
+    with suppress(DamagedHistoryError):
+        resources.history.rename_retired_history()
+    _logger.warning("restarting as a new machine, because this one was retired")
+    os._exit(RESTART_EXIT_CODE)
+
+
 def restart_as_new_disk(error: DamagedHistoryError) -> NoReturn:
     _logger.error("restarting, because the data directory changed: %s", error)
     os._exit(RESTART_EXIT_CODE)
