@@ -65,11 +65,12 @@ def test_all_preemptible_machines_are_destroyed(start_cluster, crashed_hosts):
     stable, preemptible = set(cluster.machines[:3]), cluster.machines[3:]
     cluster.wait_for_step(51)
     wait_until(lambda: all(map(stable.intersection, faults.find_holders(cluster, 50))), TIMEOUT_S)
+    source_count = len(list_sources(cluster))
     with faults.crash_hosts(cluster, *crashed_hosts):
         destroy_machines(cluster, preemptible)
     cluster.start_hosts(*(f"machine-{index}" for index in range(8, 11)))
     cluster.finish()
-    assert "initial" not in list_sources(cluster)[-2:] and not list_events(cluster, "retired")
+    assert {*list_sources(cluster)[source_count:]} - {"memory"} == {"disk"}
 
 
 def test_export_waits_until_a_stopped_job_has_recomputed_a_lost_chunk(start_cluster):

@@ -172,7 +172,7 @@ class Roster:
         self._name_conflicts: dict[MachineId, tuple[str, float]] = {}  # its host and last attempt
         self._machines_by_disk_id: dict[str, Machine] = {}
         self._usable: list[Machine] | None = None  # None if it must be computed again
-        self._usable_epoch = 0
+        self._usable_epoch = self._stable_count = 0
         self._usable_until_s = 0.0  # the next end of a quarantine
 
     def admit(self, connection_id: int, hello: Hello) -> None:
@@ -310,11 +310,17 @@ class Roster:
             self._usable, self._usable_epoch = list(filter(self.is_usable, machines)), context.epoch
             ends_s = (item.until_s for _, item in self.policy.list_quarantines())
             self._usable_until_s = min(ends_s, default=math.inf)
+            self._stable_count = sum(not machine.is_preemptible for machine in self._usable)
         return self._usable
+
+    def count_stable_machines(self) -> int:
+        """Return how many usable machines are not preemptible."""
+        self.list_usable()
+        return self._stable_count
 
     def count_spare_capacity(self) -> SpareCapacity:
         usable, min_workers = self.list_usable(), self._context.run.options.min_workers
-        stable_count = sum(not machine.is_preemptible for machine in usable)
+        stable_count = self.count_stable_machines()
         return SpareCapacity(
             len(usable) - 2,
             sum(map(count_computing_workers, usable)) - min_workers,

@@ -29,7 +29,7 @@ def add_warnings(term: TermState, state: State, reason: str | None) -> str | Non
 
 def _describe_preemption_risk(term: TermState) -> str | None:
     context, usable = term.context, term.roster.list_usable()
-    stable_count = sum(not machine.is_preemptible for machine in usable)
+    stable_count = term.roster.count_stable_machines()
     if stable_count == len(usable) or not (term.publisher and term.publisher.latest):
         return None
     record = term.publisher.latest.record

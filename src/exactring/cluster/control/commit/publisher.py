@@ -219,8 +219,7 @@ class Publisher:
             known = *self.known_machines.values(), *(machine.id for machine in usable)
             self.known_machines = _index_by_name(known)
             had_stable = self.latest.record.has_stable_machines
-            stable_count = sum(not machine.is_preemptible for machine in usable)
-            if has_stable_machines(had_stable, stable_count) != had_stable:
+            if has_stable_machines(had_stable, self._roster.count_stable_machines()) != had_stable:
                 record = replace(self.latest.record, has_stable_machines=True)
                 self.latest = replace(self.latest, record=record)  # it needs no record of its own
         self._catalog.advance_adoptions()
@@ -281,6 +280,11 @@ class Publisher:
         voters = self._find_usable(self._list_current_members())
         return sorted({*usable, *voters}, key=lambda machine: machine.id)
 
+    def _list_eligible(self, machines: list[Machine], latest: History) -> list[Machine]:
+        if self._roster.count_stable_machines() == len(self._roster.list_usable()):
+            return machines
+        return list_stable_machines(machines, latest.record) or machines
+
     def _choose_next_voters(self, latest: History, usable: list[Machine]) -> list[Machine]:
         """Return the members of a record to propose now; none if there is no need for one."""
         # One machine is enough only to tell readers the head, after the others were retired.
@@ -302,8 +306,7 @@ class Publisher:
         )
         staying = [machine for machine in usable if machine.id.name not in leaving]
         staying = staying if len(staying) >= 2 else usable
-        eligible = list_stable_machines(staying, latest.record) or staying
-        candidates = self._slow_voters.list_candidates(eligible)
+        candidates = self._slow_voters.list_candidates(self._list_eligible(staying, latest))
         voters = choose_voters(candidates, members, move_count=int(self._is_dirty))
         if self._proposal or self._is_dirty or self.published is None:
             return voters
@@ -318,8 +321,8 @@ class Publisher:
         absent_members = sorted(member for member in absent if member.disk_id not in retired)
         leaving = self._context.leaving_machines.difference(member.name for member in members)
         staying = [m for m in self._roster.list_usable() if m.id.name not in leaving]
-        eligible = list_stable_machines(staying, latest.record)
-        eligible = eligible if {m.id for m in eligible}.issuperset(members) else staying
+        if not any(machine.is_preemptible for machine in self._find_usable(members)):
+            staying = self._list_eligible(staying, latest)
         predecessors = list_predecessors(self._memberships, members)
         record = replace(
             latest.record,
@@ -330,7 +333,7 @@ class Publisher:
             predecessors=predecessors,
             retained_runs=self._catalog.propose_runs((members, *predecessors)),
             absent=tuple(absent_members[:MAX_RECORDED_ABSENT_COUNT]),
-            zone_members=list_zone_members(eligible, members),
+            zone_members=list_zone_members(staying, members),
             retired_disk_ids=tuple(sorted(retired)),
         )
         self.check_record()
