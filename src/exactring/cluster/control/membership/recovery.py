@@ -696,7 +696,7 @@ def _saves_at_start(generation: Generation) -> bool:
 def _restrict_machines(machines: list[Machine], workers: set[Worker]) -> list[Machine]:
     """Return copies of machines that have only their members of workers, if they have any."""
     return [
-        dataclasses.replace(machine, workers=kept)
+        machine if kept == machine.workers else dataclasses.replace(machine, workers=kept)
         for machine in machines
         if (kept := {index: w for index, w in machine.workers.items() if w in workers})
     ]
