@@ -100,6 +100,7 @@ The [manual](../README.md#manual) describes the present. [`bugs/`](bugs/) has th
 - [scattered-exclusions](scattered-exclusions.md): Packed ranges and bitmaps.
 - [exact-exclusions](exact-exclusions.md): One comparison of keys for every route.
 - [accounted-keys](accounted-keys.md): Detecting changed keys instead of listing their spellings.
+- [unexplained-key-layouts](unexplained-key-layouts.md): Refusing every new layout of keys that nothing explains.
 
 ## Audit and scoring
 

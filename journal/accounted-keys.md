@@ -104,8 +104,7 @@ column, so it cannot wait for the first exclusion.
 ## What did not improve
 
 The code is hardly shorter: about 3,600 lines against 3,900. Dates, ranges, missing values, lifting and the documented variants take most of it.
-Many spellings that reader 4 matched are now refused, and their tests are in `tests/compat/exclusions/`. The case of non-ASCII keys follows PyArrow's Unicode tables, and
-the local day of a named time zone follows the installed database.
+Many spellings that reader 4 matched are now refused, and their tests are in `tests/compat/exclusions/`. [unexplained-key-layouts](unexplained-key-layouts.md) later replaced most of the rules for new shapes.
 
 Three shared scripts flip a byte of the base64 digests in a lineage, which no longer has them, so their set-up fails: `preprocessing_ignores_checksums`,
 `altered_lineage_drops_exclusion` and `damaged_lineage_drops_exclusion`. `test_weekly_bundles.py` damages a bundle's lineage and table, and

@@ -70,6 +70,13 @@ CHANGED_WEEKS = {
     "truncated padded keys": (LOANS, [[key[:-1] for key in LOANS[:50]], LOANS[50:]]),
     "check digits beside a sentinel": ([*SPARSE, "9" * 15], [[*map("{}5".format, SPARSE)]]),
     "check digits like a sentinel": ([*NUMBERS, *["9" * 7] * 9], [[*map("{}5".format, NUMBERS)]]),
+    "one padded check digit": (LOANS[:60], [[*delete_excluded_key(LOANS[:60]), "LN-0000085"]]),
+    "scattered truncated keys": (
+        LOANS,
+        [[x[:-1] if i % 11 == 7 and i > 9 else x for i, x in enumerate(LOANS) if i != 7]],
+    ),
+    "multiplied keys": (format_keys("{}", 1, 601), [range(37, 37 * 601, 37)]),
+    "one blanked key": (NUMBERS, [[*delete_excluded_key(NUMBERS), ""]]),
     "tokens": (NUMBERS, [[*map("TK{}".format, SPARSE[:60]), *NUMBERS[60:]]]),
     "renumbered keys": (NUMBERS, [range(50_000_000, 50_000_600)]),
     "names with a suffix": (NAMES, [[f"{name}1" for name in NAMES]]),
@@ -92,6 +99,10 @@ ORDINARY_WEEKS = {
         [format_keys("LN-{}", 601, 1400)],
     ),
     "uuids without hyphens": (UUIDS[:500], [[key.replace("-", "") for key in UUIDS[200:]]]),
+    "another stray key": (
+        [*NUMBERS, *STRAY_KEYS],
+        [[*NUMBERS[200:], *range(100_600, 100_800), "n.a."]],
+    ),
     "new uuids": (UUIDS[:500], [UUIDS[500:]]),
     "series beside uuids": (UUIDS, [UUIDS[200:], format_keys("MG{}", 1, 200)]),
     "one more digit beside a sentinel": (

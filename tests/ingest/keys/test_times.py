@@ -5,8 +5,8 @@ import pyarrow.compute as pc
 import pyarrow.parquet as pq
 
 from exactring import api
+from exactring.audit.rebuild import rebuild_dataset
 from exactring.datasets.manifest import read_manifest
-from tests.support.commands import run_command
 from tests.support.exclusions import write_job_file
 from tests.support.ingest.weekly_keys import build_key_table, prepare_week
 
@@ -27,5 +27,5 @@ def test_local_midnights_rebuild_after_a_revision_of_their_zone(preparer, tmp_pa
     monkeypatch.setattr(
         pc, "local_timestamp", lambda x: convert_to_local_time(x.cast(revised_type))
     )
-    run_command("rebuild", tmp_path / "bundle", source, "--output", tmp_path / "rebuilt")
+    rebuild_dataset(tmp_path / "bundle", source, tmp_path / "rebuilt")
     assert read_manifest(tmp_path / "rebuilt") == read_manifest(preparer.output)

@@ -315,7 +315,7 @@ class KeyComparison:
         if self._is_regular or sum(item.size > 0 for item in earlier) == 1:
             is_lost = self._is_unaccounted or not self.has_earlier_keys(evidence)
             if not patterns:
-                return is_lost and share > _MAX_CHANCE_SHARE
+                return self._is_unaccounted or (is_lost and share > _MAX_CHANCE_SHARE)
             if share > _MAX_CHANCE_SHARE:
                 return is_lost or row_count >= _MIN_SIGNIFICANT_COUNT
             return is_frequent or (self._is_unaccounted and min(size_counts) < 2)

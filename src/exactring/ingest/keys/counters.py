@@ -108,7 +108,8 @@ class CounterComparison:
     def is_extended_by(self, item: LayoutEvidence) -> bool:
         """Return whether the numbers of item, in any padding, follow the last earlier ones."""
         earlier = _NumberRange.from_shapes(self._earlier)
-        is_near = earlier.start <= 100 * item.min_number <= 2 * earlier.stop
+        max_jump = min(earlier.stop, 100 * MAX_CONTINUED_GAP * (item.max_number - item.min_number))
+        is_near = earlier.start <= 100 * item.min_number <= earlier.stop + max_jump
         is_beyond = 100 * (item.max_number + 1) > earlier.stop - 10**self.max_size
         return bool(is_near and is_beyond and (earlier.is_counter() or not self.is_sparse()))
 

@@ -22,6 +22,7 @@ from exactring.ingest.keys.shapes import (
 _MAX_FRAME_COUNT = 3  # that all keys but the stray ones have, unless they are free text
 _MAX_STRAY_SHARE = 0.01  # of the rows
 _MIN_FREQUENT_ROW_COUNT = 5
+_MIN_STRAY_LAYOUT_COUNT = 3  # fewer may be sentinels, of which no further ones are expected
 _MIN_COPIED_SHARE = 0.75  # of the earlier keys, that a further month of a panel repeats
 
 
@@ -93,7 +94,7 @@ class LayoutComparison:
         elif counter is not None and self._continues_counter(item, counter):
             return True
         is_random = counter.has_random_sizes() if counter else not self._counters
-        return is_random and len(self._earlier) > 1 and self._is_rare(item)
+        return self._is_rare(item, is_random and len(self._earlier) > 1)
 
     def _is_respelled(
         self, item: LayoutEvidence, counter: CounterComparison | None, missed_row_count: int
@@ -138,7 +139,8 @@ class LayoutComparison:
     def _is_new_series(self, item: LayoutEvidence, counter: CounterComparison | None) -> bool:
         """Hashes and tokens spread over all the numbers of their size, and a counter does not."""
         if counter is not None:
-            return self._starts_counter(item) and not counter.is_shorter(item.max_number)
+            may_be_truncated = item.found_indices or counter.is_shorter(item.max_number)
+            return self._starts_counter(item) and not may_be_truncated
         is_narrow = 0 < 2 * (item.max_number - item.min_number) < item.min_number
         is_narrow &= item.min_number >= 10**4  # masks keep up to four digits
         is_narrow &= item.row_count >= _MIN_FREQUENT_ROW_COUNT * self._earlier_rows_per_key
@@ -151,20 +153,23 @@ class LayoutComparison:
         if self._starts_counter(item) and item.min_number - 10**counter.max_size in (0, 1):
             return True
         # counter mixes all series of one pattern, so compare with each one of this input too.
-        may_be_random = counter.is_sparse() and not self._is_consecutive(item)
-        if may_be_random and self._lost_count > 0.9 * len(self._current):
-            return False
+        if self._lost_count > 0.9 * len(self._current) and not self._is_consecutive(item):
+            all_affixes = item._replace(row_count=item.row_count * len(self._profile.affixes))
+            if counter.is_sparse() or not self._is_as_dense(all_affixes, counter):
+                return False  # the keys of the earlier layouts may have changed too
         for other in self._usual:
             max_gap = MAX_CONTINUED_GAP * self._compute_mean_gap(other)
-            is_adjacent = 0 < item.min_number - other.max_number <= max_gap < item.min_number / 2
+            is_adjacent = 0 < item.min_number - other.max_number <= max_gap <= item.min_number / 2
             if is_adjacent and self._compute_mean_gap(item) <= max_gap:
                 return True
         return False
 
-    def _is_rare(self, item: LayoutEvidence) -> bool:
+    def _is_rare(self, item: LayoutEvidence, is_random: bool) -> bool:
         """A new key has a new layout about as often as an earlier key had a unique one."""
         rows_per_key = self._earlier_rows_per_key
         unique_count = sum(count < 2 * rows_per_key for count in self._earlier.values())
+        if not is_random and unique_count < _MIN_STRAY_LAYOUT_COUNT:
+            return False
         repeated_row_count = len(self._usual_indices & self._current) * self._rows_per_entry
         new_row_count = max(_count_rows(self._usual) - repeated_row_count, 0)
         mean = (unique_count + 1) / estimate_key_count(self._profile.sample) * new_row_count
@@ -189,7 +194,8 @@ class LayoutComparison:
 
     def _is_series(self, item: LayoutEvidence) -> bool:
         has_new_prefix = not item.has_known_affix and decode_shape(item.shape)[0] == "A9"
-        return self._is_consecutive(item) or (bool(self._counters) and has_new_prefix)
+        is_new_block = self._is_consecutive(item) and not item.found_indices
+        return is_new_block or (bool(self._counters) and has_new_prefix)
 
 
 def _select_level(profile: KeyProfile, has_counters: bool) -> int | None:
