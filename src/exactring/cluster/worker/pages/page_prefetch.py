@@ -98,6 +98,24 @@ class _Fetch(NamedTuple):
     future: Future[Window]
 
 
+class _Stream:
+    """The windows of one range of positions, which moves slowly from step to step."""
+
+    def __init__(self) -> None:
+        self.windows: list[Window] = []  # in the order of their steps
+        self.prefetch: _Fetch | None = None
+
+    def find_window(self, step: int, positions: range) -> Window | None:
+        return next((w for w in self.windows if w.extent.has_slice(step, positions)), None)
+
+    def add_window(self, window: Window) -> None:
+        """Replace the window that it widens, or append it."""
+        steps = window.extent.steps
+        earlier = [item for item in self.windows if item.extent.steps.stop <= steps.start]
+        later = [item for item in self.windows if item.extent.steps.start == steps.stop]
+        self.windows = [*earlier, window, *later]
+
+
 class PagePrefetcher:
     """A worker's access to the dataset of job at location, in an object store.
 
@@ -120,8 +138,7 @@ class PagePrefetcher:
         self._client: PageClient | None = None
         self._generation: _Generation | None = None
         self._window_lock = threading.Lock()
-        self._windows: list[Window] = []  # in the order of their steps
-        self._prefetch: _Fetch | None = None
+        self._stream = _Stream()
 
     @property
     def page_error(self) -> str | None:
@@ -151,11 +168,11 @@ class PagePrefetcher:
     def begin_generation(self, peers: Peers) -> None:
         """Use peers from now on. The windows stay, since their pages are verified."""
         self._generation = _Generation(peers, self._access, self._get_client(peers.tls))
-        self._prefetch = None
+        self._stream.prefetch = None
 
     def discard_memory(self) -> None:
         """Between generations, drop the pages and their hashes, which may have a flipped bit."""
-        self._windows = []
+        self._stream.windows = []
         self._access.reload_page_hashes()
 
     def wait_for_slice(self, step: int, cursor: int, positions: range) -> Window:
@@ -164,31 +181,34 @@ class PagePrefetcher:
         It waits through an outage of the store, and raises CancelledError if the generation ends.
         """
         assert self._generation is not None
+        stream = self._stream
         with self._window_lock:
-            fetch, window = self._prefetch, self._find_window(step, positions)
+            fetch, window = stream.prefetch, stream.find_window(step, positions)
             is_needed = fetch and not window and fetch.extent.has_slice(step, positions)
             if fetch and (is_needed or fetch.future.done()):
-                self._prefetch = None
-                self._add_window(self._generation.wait_for_result(fetch.future))
-                window = window or self._find_window(step, positions)
+                stream.prefetch = None
+                stream.add_window(self._generation.wait_for_result(fetch.future))
+                window = window or stream.find_window(step, positions)
             if window is None:
                 widened = add_margin(positions, self._job.global_batch_size, 0.25)
                 window = self._fetch_step(step, cursor, widened)
-            self._windows = [item for item in self._windows if item.extent.steps.stop > step]
-            if not (self._windows and self._windows[0].extent.steps.start <= step + 1):
-                self._windows = [window]
-            if self._prefetch is None:
+            stream.windows = [item for item in stream.windows if item.extent.steps.stop > step]
+            if not (stream.windows and stream.windows[0].extent.steps.start <= step + 1):
+                stream.windows = [window]
+            if stream.prefetch is None:
                 job = self._job
                 extent = plan_prefetch(
-                    self._windows, step, positions, job.global_batch_size, job.steps
+                    stream.windows, step, positions, job.global_batch_size, job.steps
                 )
-                self._prefetch = self._start_fetch(extent) if extent else None
+                stream.prefetch = self._start_fetch(extent) if extent else None
             return window
 
     def fetch_slice(self, step: int, cursor: int, positions: range) -> Window:
         """Like wait_for_slice, for positions that the following steps do not need."""
         with self._window_lock:
-            return self._find_window(step, positions) or self._fetch_step(step, cursor, positions)
+            return self._stream.find_window(step, positions) or self._fetch_step(
+                step, cursor, positions
+            )
 
     def serve_request(self, connection: Connection, request: PageRequest | DatasetRequest) -> None:
         if generation := self._get_live_generation():
@@ -198,16 +218,6 @@ class PagePrefetcher:
         if cache := self._access.open_stored_cache():
             serve_requests(connection, request, cache, self._access.check_store)
 
-    def _find_window(self, step: int, positions: range) -> Window | None:
-        return next((w for w in self._windows if w.extent.has_slice(step, positions)), None)
-
-    def _add_window(self, window: Window) -> None:
-        """Replace the window that it widens, or append it."""
-        steps = window.extent.steps
-        earlier = [item for item in self._windows if item.extent.steps.stop <= steps.start]
-        later = [item for item in self._windows if item.extent.steps.start == steps.stop]
-        self._windows = [*earlier, window, *later]
-
     def _fetch_step(self, step: int, cursor: int, positions: range) -> Window:
         assert self._generation is not None
         fetch = self._start_fetch(Extent(range(step, step + 1), cursor, positions))
@@ -216,7 +226,7 @@ class PagePrefetcher:
     def _start_fetch(self, extent: Extent) -> _Fetch:
         generation, steps = self._generation, extent.steps
         assert generation is not None
-        known = [window for window in self._windows if steps.start in window.extent.steps]
+        known = [window for window in self._stream.windows if steps.start in window.extent.steps]
 
         def fetch_window() -> Window:
             exchange = generation.exchange.result()
