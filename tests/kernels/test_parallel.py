@@ -90,3 +90,35 @@ def test_a_dropped_pool_ends_its_helpers():
     assert len(set(threading.enumerate()) - threads_before) == 3
     del pool
     wait_until(lambda: set(threading.enumerate()) <= threads_before)
+
+
+@parallel_kernel
+def repeat_nested_loops(thread_state_address, index, counters, counts):
+    fetch_and_add(counters, 0, 1)
+    while not fetch_and_add(counters, 1, 0):
+        count_visit(thread_state_address, counts.shape[1], (counts, index))
+
+
+@numba.njit(nogil=True)
+def occupy_threads(thread_state_address, counters, counts):
+    repeat_nested_loops(thread_state_address, len(counts), (counters, counts))
+
+
+def test_threads_interrupt_a_background_loop_for_another_loop():
+    counters, arrivals = np.zeros(2, np.int64), np.zeros(1, np.int64)
+
+    def run_background_loop():
+        pool.lower_loop_priority()
+        occupy_threads(pool.get_thread_state_address(), counters, np.zeros((3, 4), np.int64))
+
+    with closing(ThreadPool(3)) as pool, ThreadPoolExecutor(2) as executor:
+        try:
+            executor.submit(run_background_loop)
+            wait_until(lambda: counters[0] == 3)
+            loop = executor.submit(
+                lambda: meet_in_tasks(pool.get_thread_state_address(), arrivals, 4)
+            )
+            loop.result(timeout=120)
+            assert arrivals[0] == 4
+        finally:
+            counters[1], arrivals[0] = 1, 4

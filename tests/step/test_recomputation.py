@@ -8,8 +8,9 @@ import pytest
 from exactring.step.assignments import SliceAssigner
 from exactring.step.recomputation import add_checking_holders, form_check_groups
 from exactring.step.rows import routes as sparse_routes
-from tests.support.rings import build_members, place_holders
-from tests.support.step.exchange import check_training
+from tests.support.rings import build_members, place_holders, start_cluster
+from tests.support.step.exchange import JOBS, check_training, train_locally
+from tests.support.waiting import wait_until
 
 
 @pytest.mark.parametrize("seed", range(200))
@@ -85,3 +86,31 @@ def test_steps_run_while_chunks_lack_a_replica(monkeypatch, options):
 
     monkeypatch.setattr("tests.support.rings.place_holders", place_without_rank_1)
     check_training("mixed", ["c"] * 6, replica_count=3, recompute_fraction=1, **options)
+
+
+@pytest.mark.parametrize("max_fetching_slice_size", [0, 32_768])
+def test_holders_update_during_a_check_which_still_reads_the_old_weights(
+    monkeypatch, max_fetching_slice_size
+):
+    monkeypatch.setattr(sparse_routes, "MAX_FETCHING_SLICE_SIZE", max_fetching_slice_size)
+    with start_cluster(JOBS["deep"], ["c"] * 4, recompute_fraction=1) as cluster:
+        trainer, executors = (
+            cluster.workers[1].trainer.check_trainer,
+            [w.ring for w in cluster.workers],
+        )
+        start_slice, first_collective = (
+            trainer.start_slice,
+            executors[0].context.dataflow.collective,
+        )
+
+        def start_after_all_updates(step, *arguments):
+            wait_until(lambda: all(executor.is_update_complete(step) for executor in executors))
+            assert not executors[1].is_waiting_for_peers
+            start_slice(step, *arguments)
+
+        trainer.start_slice = start_after_all_updates
+        digests = cluster.run_all(lambda worker: [worker.run_step(i).digest for i in (1, 2, 3)])
+        trainer.start_slice = start_slice
+        assert digests == [train_locally("deep")[0][1:]] * 4
+        assert executors[0].context.dataflow.collective == first_collective + 3
+        cluster.run_all(lambda worker: worker.run_step(4))  # its check has begun to wait

@@ -106,7 +106,7 @@ def test_a_category_outside_its_table_is_refused(category):
     batch = open_source(JOB, None).read_batch(np.arange(9))
     batch.categories[4, 0] = category
     with pytest.raises(ValueError, match="outside the cardinalities"):
-        renumber_categories(Layout(JOB), batch)
+        renumber_categories(Layout(JOB), batch.categories)
 
 
 @pytest.mark.parametrize("seed", range(12))

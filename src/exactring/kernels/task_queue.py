@@ -4,6 +4,9 @@ Any number of threads may post loops at once, from inside a task too. The poster
 tasks, so a loop ends even if no helper ever comes. Helpers prefer the loop nearest to its end, and
 join a nested loop only when they would otherwise be idle (journal/native-tasks.md).
 
+A task of a *background* loop may run for a whole forward pass. So between the tasks of its nested
+loops, its thread helps the other loops. It must therefore not use its scratch memory.
+
 A *thread state* is one thread's record: its queue, its depth and its scratch memory.
 """
 
@@ -33,10 +36,11 @@ NO_THREAD_STATE = 0  # runs every loop on the caller, and has no scratch memory
 TASK_FUNCTION_TYPE = ir.FunctionType(INT64, [INT64] * 3)
 
 _SLOT_COUNT = 63  # one bit each in a positive mask; further loops run on their posters alone
+_BACKGROUND_RANK, _ANY_RANK = 1 << 48, 1 << 62
 _SPIN_COUNT = 2000  # about 50 us, which is what waking a thread costs in a virtual machine
 
 # Byte offsets in a thread state. Scratch memory follows the first cache line.
-THREAD_STATE_QUEUE, _DEPTH = 0, WORD_BYTES
+THREAD_STATE_QUEUE, _DEPTH, THREAD_STATE_IS_BACKGROUND = 0, WORD_BYTES, 2 * WORD_BYTES
 THREAD_STATE_SCRATCH = CACHE_LINE_BYTES
 # Byte offsets in a queue. _OPEN has a bit for each slot that may have unclaimed tasks.
 _OPEN, _IS_CLOSED = 0, WORD_BYTES
@@ -47,6 +51,7 @@ _SLOTS = _WAKE_SEMAPHORE + SEMAPHORE_BYTES
 _UNCLAIMED, _UNFINISHED, _TASK_COUNT, _FUNCTION, _ARGUMENTS, _POSTER_DEPTH, _HAS_FAILED = (
     i * WORD_BYTES for i in range(7)
 )
+_IS_BACKGROUND = 7 * WORD_BYTES
 _END_SEMAPHORE = CACHE_LINE_BYTES
 _SLOT_BYTES = _END_SEMAPHORE + SEMAPHORE_BYTES
 QUEUE_BYTES = _SLOTS + _SLOT_COUNT * _SLOT_BYTES
@@ -96,29 +101,34 @@ def _run_next_task(thread_state_address: int, queue: int, slot_index: int) -> bo
         atomic_load(slot + _TASK_COUNT) - unclaimed_count,
         atomic_load(thread_state_address + _DEPTH),
     )
+    is_background = atomic_load(thread_state_address + THREAD_STATE_IS_BACKGROUND)
     atomic_store(thread_state_address + _DEPTH, depth + 1)
+    atomic_store(
+        thread_state_address + THREAD_STATE_IS_BACKGROUND, atomic_load(slot + _IS_BACKGROUND)
+    )
     if _call_task(
         atomic_load(slot + _FUNCTION), atomic_load(slot + _ARGUMENTS), thread_state_address, index
     ):
         atomic_store(slot + _HAS_FAILED, 1)
     atomic_store(thread_state_address + _DEPTH, depth)
+    atomic_store(thread_state_address + THREAD_STATE_IS_BACKGROUND, is_background)
     if add_to_word(slot + _UNFINISHED, -1) == 1:
         post_semaphore(slot + _END_SEMAPHORE)
     return True
 
 
 @helper_kernel
-def _help_any_loop(thread_state_address: int, queue: int, is_nested_only: bool) -> bool:
-    """Run one task of any loop; return false if there was none."""
-    mask, best_index, best_rank = atomic_load(queue + _OPEN), -1, 0
+def _help_any_loop(thread_state_address: int, queue: int, min_depth: int, stop_rank: int) -> bool:
+    """Run one task of the loop with the lowest rank below stop_rank; return whether one exists."""
+    mask, best_index, best_rank = atomic_load(queue + _OPEN), -1, stop_rank
     while mask:
         index = count_trailing_zeros(mask)
         mask &= mask - 1
         slot = _locate_slot(queue, index)
         unclaimed_count, depth = atomic_load(slot + _UNCLAIMED), atomic_load(slot + _POSTER_DEPTH)
-        rank = (depth << 32) + unclaimed_count
-        is_eligible = unclaimed_count > 0 and (depth > 0 or not is_nested_only)
-        if is_eligible and (best_index < 0 or rank < best_rank):
+        rank = atomic_load(slot + _IS_BACKGROUND) * _BACKGROUND_RANK + (depth << 32)
+        rank += unclaimed_count
+        if unclaimed_count > 0 and depth >= min_depth and rank < best_rank:
             best_index, best_rank = index, rank
     return best_index >= 0 and _run_next_task(thread_state_address, queue, best_index)
 
@@ -139,9 +149,8 @@ def _wait_for_loop(thread_state_address: int, queue: int, slot: int) -> None:
     """Inside a task the scratch memory is in use, so only an outermost poster helps meanwhile."""
     may_help, spin_count = atomic_load(thread_state_address + _DEPTH) == 0, 0
     while atomic_load(slot + _UNFINISHED) > 1:
-        spin_count = (
-            0 if may_help and _help_any_loop(thread_state_address, queue, True) else spin_count + 1
-        )
+        has_helped = may_help and _help_any_loop(thread_state_address, queue, 1, _ANY_RANK)
+        spin_count = 0 if has_helped else spin_count + 1
         pause_processor()
         if spin_count > _SPIN_COUNT:
             if add_to_word(slot + _UNFINISHED, -1) > 1:
@@ -174,10 +183,15 @@ def run_parallel_loop(
         atomic_store(slot + _ARGUMENTS, arguments)
         atomic_store(slot + _POSTER_DEPTH, atomic_load(thread_state_address + _DEPTH))
         atomic_store(slot + _HAS_FAILED, 0)
+        is_background = atomic_load(thread_state_address + THREAD_STATE_IS_BACKGROUND)
+        atomic_store(slot + _IS_BACKGROUND, is_background)
         atomic_store(slot + _UNCLAIMED, task_count)
         set_word_bits(queue + _OPEN, 1 << slot_index)
         while _run_next_task(thread_state_address, queue, slot_index):
-            pass
+            while is_background and _help_any_loop(
+                thread_state_address, queue, 0, _BACKGROUND_RANK
+            ):
+                pass
         keep_word_bits(queue + _OPEN, ~(1 << slot_index))
         _wait_for_loop(thread_state_address, queue, slot)
         has_failed = atomic_load(slot + _HAS_FAILED)
@@ -199,7 +213,9 @@ def serve_loops(thread_state_address: int) -> None:
     """Be a helper until close_queue."""
     queue, spin_count = atomic_load(thread_state_address + THREAD_STATE_QUEUE), 0
     while not atomic_load(queue + _IS_CLOSED):
-        spin_count = 0 if _help_any_loop(thread_state_address, queue, False) else spin_count + 1
+        spin_count = (
+            0 if _help_any_loop(thread_state_address, queue, 0, _ANY_RANK) else spin_count + 1
+        )
         pause_processor()
         if spin_count > _SPIN_COUNT:
             add_to_word(queue + _SLEEPER_COUNT, 1)

@@ -15,6 +15,7 @@ from exactring.kernels.buffers import allocate_arrays
 from exactring.kernels.parallel import THREAD_STATE_BYTES
 from exactring.kernels.task_queue import (
     QUEUE_BYTES,
+    THREAD_STATE_IS_BACKGROUND,
     THREAD_STATE_QUEUE,
     THREAD_STATE_SCRATCH,
     close_queue,
@@ -45,6 +46,11 @@ class ThreadPool:
             state.address = state.memory.ctypes.data
         address: int = state.address
         return address
+
+    def lower_loop_priority(self) -> None:
+        """Make the calling thread's loops background loops; see kernels.task_queue."""
+        self.get_thread_state_address()
+        self._thread_state.memory[THREAD_STATE_IS_BACKGROUND] = 1
 
     def run_tasks(self, run_task: Callable[[int], object], task_count: int) -> None:
         """Call run_task(0) to run_task(task_count - 1); return or raise when all have ended."""

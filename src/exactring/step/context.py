@@ -23,6 +23,7 @@ from exactring.transport.frames import FrameKey, Header
 from exactring.transport.link_io import URGENT
 
 PEERS_READY = "peers ready"  # the event that permits this worker's first partial sum
+WEIGHTS_UNUSED = "weights unused"  # the event that this step reads the compute weights no more
 
 
 def get_layer_event(layer_index: int) -> Hashable:

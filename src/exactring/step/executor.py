@@ -33,7 +33,13 @@ from exactring.step.collective.links import Links
 from exactring.step.collective.plan import RingPlan
 from exactring.step.collective.routes import compute_routes, list_all_peers
 from exactring.step.confirmation import Confirmation, SliceMismatchError
-from exactring.step.context import PEERS_READY, RingContext, StepRecords, get_layer_event
+from exactring.step.context import (
+    PEERS_READY,
+    WEIGHTS_UNUSED,
+    RingContext,
+    StepRecords,
+    get_layer_event,
+)
 from exactring.step.dense.flow import DenseFlow
 from exactring.step.factors.tiling import choose_plan_tiling, describe_cluster
 from exactring.step.holder_checks import HolderChecks
@@ -75,6 +81,7 @@ _NO_VALUES = np.empty(0, np.int64)
 # In large steps and between hosts, tasks and sockets are too much for one thread
 # (journal/overlapped-steps.md).
 _MIN_THREAD_COUNT_FOR_IO_THREAD = 4
+_CHECK_ENDED = "check ended"
 _FINISH_PRIORITY = (2, 1)  # after the sums of the first wave
 
 
@@ -226,8 +233,10 @@ class StepExecutor:
         """
         context, next_request = self.context, None
         if context.fetches_rows and next_step and next_step.has_records:
-            next_request = next_step.slice_pass.row_request
-        backward_pass = self._list_backward_tasks() if context.computes else []
+            next_request = next_step.slices.row_request
+        backward_pass = (
+            [*self._list_backward_tasks(), self._await_check] if context.computes else []
+        )
         with self._call_lock:
             self._step, self._next_step, self._get_flags = step, next_step, get_flags
             context.records, self._started_at_s = step.records, time.monotonic()
@@ -282,15 +291,18 @@ class StepExecutor:
         (sources, targets), self._has_factors = dense.add_tasks(graph), dense.has_factors
         self._peers[0].update(sources, self._ready_sources, self._sparse.sources)
         self._peers[1].update(targets, self._ready_targets, self._sparse.targets)
-        self._peers[0].update(self._row_checks.sources)
-        self._peers[1].update(self._row_checks.targets)
-        self._row_checks.add_tasks(graph, itertools.chain(*dense.applying_tasks.values()))
+        if not is_recomputed:
+            self._peers[0].update(self._row_checks.sources)
+            self._peers[1].update(self._row_checks.targets)
+            self._row_checks.add_tasks(graph, itertools.chain(*dense.applying_tasks.values()))
         self._hides_collective = bool(dense.stop_units)
         predecessors = self._sparse.add_tasks(graph, updates=True, is_recomputed=is_recomputed)
         if context.computes:
             inputs = [get_layer_event(0)]
             predecessors.append(graph.add_task(self._finish_slice, inputs, _FINISH_PRIORITY))
         self._tree.add_summary_barrier(graph, self._summarize_step)
+        if context.computes:
+            graph.add_task(self._finish_check, [_CHECK_ENDED])
         if is_recomputed:
             self._confirmation.tree.add_summary_barrier(graph, self._summarize_check)
         for wave, stop_unit in enumerate(dense.stop_units if context.computes else ()):
@@ -313,6 +325,19 @@ class StepExecutor:
         assert self._step is not None
         self._step.statistics = self.context.trainer.get_statistics()
 
+    def _await_check(self) -> None:
+        if self._step and self._step.check:
+            self._dataflow.signal_when_done(_CHECK_ENDED, self._step.check)
+        else:
+            self._dataflow.signal(_CHECK_ENDED)
+
+    def _finish_check(self, _: list[Any]) -> None:
+        if self._step and self._step.check:
+            self._step.check.result()
+        if self.context.plan.is_recomputed(self._dataflow.step):  # otherwise the row check does
+            self.context.weights.verify_vector_checksum()
+        self._dataflow.signal(WEIGHTS_UNUSED)
+
     def _announce_readiness(self, _: list[Any]) -> None:
         for peer in self._ready_targets:
             self.context.send(FrameKey(Kind.READY, 0, peer), np.empty(0, np.uint8))
@@ -332,7 +357,7 @@ class StepExecutor:
         start_s = time.perf_counter()
         self.context.trainer.run_layers(layer_indices.start)
         self.context.records.busy_seconds.append(time.perf_counter() - start_s)
-        if layer_indices.start == 0:
+        if layer_indices.start == 0 and not self.context.plan.is_recomputed(self._dataflow.step):
             self._row_checks.send_rows()
         for index in layer_indices:
             self._dataflow.signal(get_layer_event(index))
@@ -340,13 +365,14 @@ class StepExecutor:
     def _create_report(self) -> SliceReport:
         step = self._step
         assert step is not None
-        step.slice_pass.verify_checksums()
+        step.slices.own.verify_checksums()
         if self._hides_collective:  # its tasks then delay the slice only by slowing it down
             busy_time_s = sum(step.records.busy_seconds)
         else:
             busy_time_s = time.monotonic() - self._started_at_s - self._dataflow.idle_seconds
-        busy_time_us = max(0, int((step.forward_time_s + busy_time_s) * 1e6))
-        return SliceReport(*step.slice_pass.summarize_reads(), busy_time_us, self._get_flags())
+        busy_time_s += step.forward_time_s * (2 if step.check else 1)  # a check is about as long
+        busy_time_us = max(0, int(busy_time_s * 1e6))
+        return SliceReport(*step.slices.own.summarize_reads(), busy_time_us, self._get_flags())
 
     def _summarize_step(self) -> Summary:
         context, records, previous = self.context, self.context.records, self._previous_records

@@ -7,6 +7,7 @@ are final already. That pass is speculative: its results and errors count only o
 import threading
 import time
 from concurrent.futures import Future
+from typing import NamedTuple
 
 import numpy as np
 
@@ -15,26 +16,34 @@ from exactring.numerics.model.forward import ALL_UNITS
 from exactring.numerics.model.statistics import get_statistic_count
 from exactring.step.assignments import Assignment
 from exactring.step.context import StepRecords
+from exactring.step.rows.requests import RowRequest
 from exactring.step.slice_pass import SlicePass
 from exactring.system import tracing
 from exactring.transport.errors import RingAborted
 
 
+class StepSlices(NamedTuple):
+    own: SlicePass
+    checked: SlicePass | None
+    row_request: RowRequest | None  # for both
+
+
 class InFlightStep:
     def __init__(
-        self, number: int, assignment: Assignment, layout: Layout, slice_future: Future[SlicePass]
+        self, number: int, assignment: Assignment, layout: Layout, slice_future: Future[StepSlices]
     ) -> None:
         self.number, self.assignment, self._slice_future = number, assignment, slice_future
         self.statistics = self.checked_statistics = np.zeros(get_statistic_count(layout), np.int64)
         self.records = StepRecords()
         self.forward_pass: Future[None] | None = None  # if it runs beside the step before
+        self.check: Future[None] | None = None  # if this worker recomputes other positions
         self.forward_time_s = 0.0  # without the waits for weights
         self._changed = threading.Condition(threading.Lock())
         self._final_unit_count, self._is_cancelled = 0, False
         self._resumed_at_s = 0.0
 
     @property
-    def slice_pass(self) -> SlicePass:
+    def slices(self) -> StepSlices:
         """It blocks until the records are read, and raises what reading them has raised."""
         return self._slice_future.result()
 
@@ -57,8 +66,17 @@ class InFlightStep:
     def run_forward_pass(self) -> None:
         """Start the slice as release_units permits. Raises RingAborted after cancel."""
         self._wait_for_units(0)
-        self.slice_pass.start_slice(self._wait_for_units)
+        self.slices.own.start_slice(self._wait_for_units)
         self._stop_timer(ALL_UNITS)
+
+    def run_check(self) -> None:
+        """Recompute the checked positions. No weight may change meanwhile."""
+        if self.forward_pass:
+            self.forward_pass.result()
+        if not self._is_cancelled and (checked := self.slices.checked):
+            start_s = time.monotonic()
+            self.checked_statistics = checked.compute_statistics()
+            tracing.record_span("check", start_s)
 
     def _wait_for_units(self, unit_count: int) -> int:
         self._stop_timer(unit_count)

@@ -1,6 +1,5 @@
 """One worker's consecutive steps: each reads and runs forward while the one before it travels."""
 
-import functools
 from collections.abc import Callable, Sequence
 from concurrent.futures import Future
 from typing import NamedTuple, Protocol
@@ -9,15 +8,14 @@ from exactring.job.arrays import Int64Array
 from exactring.numerics.model.forward import ALL_UNITS
 from exactring.numerics.sampling.schedule import Schedule
 from exactring.numerics.sampling.step_samples import StepSamples
-from exactring.numerics.slice_trainer import SliceTrainer
 from exactring.numerics.weights_hash import WeightsDigest
 from exactring.step.arbitration import Arbitration
 from exactring.step.assignments import Assignment, SliceAssigner, decode_assignment
 from exactring.step.confirmation import SliceMismatchError
 from exactring.step.executor import StepExecutor
-from exactring.step.in_flight import InFlightStep
+from exactring.step.in_flight import InFlightStep, StepSlices
 from exactring.step.reports import decode_report
-from exactring.step.slice_pass import ReadRecords, SlicePass
+from exactring.step.slice_pass import ReadRecords, SlicePass, build_row_request
 from exactring.system.background import ThreadExecutor
 from exactring.transport.errors import ChecksumError
 
@@ -57,7 +55,6 @@ class StepPipeline:
         """slice_sizes are as in WorkSplit.restore_shares."""
         self._executor, self._source, self._last_step = executor, source, last_step
         self._context = context = executor.context
-        self._is_recomputed = context.plan.is_recomputed
         assigner = SliceAssigner(
             context.plan.members,
             context.check_groups,
@@ -75,9 +72,9 @@ class StepPipeline:
 
     def prepare_first_step(self, number: int, cursor: int) -> None:
         """With all other workers, get the embedding rows that no earlier step has delivered."""
-        if self._context.fetches_rows and not self._is_recomputed(number):
-            self._later_steps[number] = step = self._read_step(number, cursor)
-            self._executor.fetch_rows(number, step.slice_pass.row_request)
+        if self._context.fetches_rows:
+            self._later_steps[number] = step = self._read_first_step(number, cursor)
+            self._executor.fetch_rows(number, step.slices.row_request)
 
     def run_step(self, number: int, cursor: int, get_flags: Callable[[], int]) -> StepResult:
         """Run a step, and leave its update pending in the held state.
@@ -86,7 +83,7 @@ class StepPipeline:
         called once, on any thread, when this worker has updated.
         """
         step = self._finish_forward_pass(number, cursor)
-        samples = step.slice_pass.samples
+        samples = step.slices.own.samples
         next_step = self._start_next_step(number + 1, samples.next_cursor)
         try:
             outcome = self._executor.exchange_step(step, next_step, get_flags)
@@ -114,40 +111,29 @@ class StepPipeline:
             self.close()
             self._executor.restore_weights(step.number)
 
-        run_slice = functools.partial(self._run_slice, step.number, cursor, self._context.trainer)
+        def run_slice(positions: range) -> Int64Array:
+            slices = self._read_slices(step.number, cursor, Assignment(positions, range(0)))
+            if self._context.fetches_rows:
+                self._executor.fetch_rows(step.number, slices.row_request)
+            return slices.own.compute_statistics()
+
         return Arbitration(self._executor, run_slice).find_suspects(step, restore_weights)
 
-    def _run_slice(
-        self, number: int, cursor: int, trainer: SliceTrainer, positions: range
-    ) -> Int64Array:
-        slice_pass = self._read_slice(number, cursor, False, positions, trainer)
-        if self._context.fetches_rows:
-            self._executor.fetch_rows(number, slice_pass.row_request)
-        return slice_pass.compute_statistics()
-
     def _finish_forward_pass(self, number: int, cursor: int) -> InFlightStep:
-        step = self._later_steps.pop(number, None) or self._read_step(number, cursor)
+        step = self._later_steps.pop(number, None) or self._read_first_step(number, cursor)
         if step.forward_pass:
             step.forward_pass.result()
         else:
-            if self._is_recomputed(number):
-                trainer, positions = self._context.trainer, step.assignment.checked_positions
-                step.checked_statistics = self._run_slice(
-                    number, cursor, trainer.check_trainer, positions
-                )
-                if self._context.fetches_rows:
-                    self._executor.fetch_rows(number, step.slice_pass.row_request)
             step.release_units(ALL_UNITS)
             step.run_forward_pass()
+            self._start_check(step)
         return step
 
-    def _read_step(self, number: int, cursor: int) -> InFlightStep:
-        future: Future[SlicePass] = Future()
-        assignment, context = self.get_assignment(number), self._context
-        future.set_result(
-            self._read_slice(number, cursor, True, assignment.positions, context.trainer)
-        )
-        return InFlightStep(number, assignment, context.layout, future)
+    def _read_first_step(self, number: int, cursor: int) -> InFlightStep:
+        future: Future[StepSlices] = Future()
+        assignment = self._get_step_assignment(number)
+        future.set_result(self._read_slices(number, cursor, assignment))
+        return InFlightStep(number, assignment, self._context.layout, future)
 
     def _start_next_step(self, number: int, cursor: int) -> InFlightStep | None:
         if not self._context.computes or number > self._last_step:
@@ -155,28 +141,49 @@ class StepPipeline:
         step = self._later_steps.get(number) or self._start_reading(number, cursor)
         # A step's row request leaves with the first frames of the step before.
         if self._context.fetches_rows and number < self._last_step and step.has_records:
-            self._start_reading(number + 1, step.slice_pass.samples.next_cursor)
-        if not self._is_recomputed(number):
-            step.forward_pass = self._forward_thread.submit(step.run_forward_pass)
+            self._start_reading(number + 1, step.slices.own.samples.next_cursor)
+        step.forward_pass = self._start_pass(step.run_forward_pass)
+        self._start_check(step)
         return step
 
+    def _start_check(self, step: InFlightStep) -> None:
+        if step.assignment.checked_positions:
+            step.check = self._start_pass(step.run_check)
+
+    def _start_pass(self, run_pass: Callable[[], None]) -> Future[None]:
+        def run_in_background() -> None:
+            self._context.pool.lower_loop_priority()
+            run_pass()
+
+        return self._forward_thread.submit(run_in_background)
+
     def _start_reading(self, number: int, cursor: int) -> InFlightStep:
-        assignment, context = self.get_assignment(number), self._context
-        arguments = number, cursor, True, assignment.positions, context.trainer
-        future = context.pool.start_task(functools.partial(self._read_slice, *arguments))
+        assignment, context = self._get_step_assignment(number), self._context
+        future = context.pool.start_task(lambda: self._read_slices(number, cursor, assignment))
         self._later_steps[number] = InFlightStep(number, assignment, context.layout, future)
         return self._later_steps[number]
 
-    def _read_slice(
-        self, number: int, cursor: int, is_own: bool, positions: range, trainer: SliceTrainer
-    ) -> SlicePass:
+    def _get_step_assignment(self, number: int) -> Assignment:
+        assignment = self.get_assignment(number)
+        is_recomputed = self._context.plan.is_recomputed(number)
+        return assignment if is_recomputed else assignment._replace(checked_positions=range(0))
+
+    def _read_slices(self, number: int, cursor: int, assignment: Assignment) -> StepSlices:
         context, samples = self._context, self._source.schedule.select_samples(number, cursor)
-        read_records = self._source.open_slice(number, cursor, positions, is_own)
-        slice_pass = SlicePass(
-            trainer, number, samples, positions, read_records, context.dataflow.raise_error
-        )
+
+        def open_slice(is_own: bool, positions: range) -> SlicePass:
+            trainer = context.trainer if is_own else context.trainer.check_trainer
+            read = self._source.open_slice(number, cursor, positions, is_own)
+            return SlicePass(
+                trainer, number, samples, positions, read, context.dataflow.raise_error
+            )
+
+        own, checked = open_slice(True, assignment.positions), None
+        if assignment.checked_positions:
+            checked = open_slice(False, assignment.checked_positions)
+        slices = [own, checked] if checked else [own]
         if context.fetches_rows:
-            slice_pass.build_row_request(context.layout)
-        else:
+            return StepSlices(own, checked, build_row_request(context.layout, slices))
+        for slice_pass in slices:
             slice_pass.prefetch_records()
-        return slice_pass
+        return StepSlices(own, checked, None)

@@ -1,10 +1,10 @@
 """A worker's slice of one step: reading its records, running it, and accounting for them."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 
 import numpy as np
 
-from exactring.job.arrays import Batch, Int64Array
+from exactring.job.arrays import Batch, Int32Array, Int64Array
 from exactring.job.layout import Layout
 from exactring.numerics.checksummed_arrays import ChecksummedArrays
 from exactring.numerics.model.early_blocks import WaitForUnits
@@ -35,22 +35,19 @@ class SlicePass:
         self._prefetched: Batch | None = None
         self._checksummed_prefetch = self._checksummed_batch = ChecksummedArrays("records")
         self._read_indices = [self._indices[:0]]
-        self.row_request: RowRequest | None = None
 
-    def prefetch_records(self) -> None:
-        """Read the first records, on any thread. It does not use the trainer."""
+    def prefetch_records(self, max_count: int | None = _MAX_PREFETCHED_COUNT) -> Batch | None:
+        """Read and return the first records, on any thread. It does not use the trainer."""
         if self.positions:
-            self._prefetched = self._read_records(self.positions[:_MAX_PREFETCHED_COUNT])
-            self._checksummed_prefetch = ChecksummedArrays("records", *self._prefetched)
+            self._set_prefetched(self._read_records(self.positions[:max_count]))
+        return self._prefetched
 
-    def build_row_request(self, layout: Layout) -> None:
-        """Like prefetch_records, but read all, and set row_request to their embedding rows."""
-        if self.positions:
-            batch = self._read_records(self.positions)
-            self._prefetched, self.row_request = renumber_categories(layout, batch)
-            self._checksummed_prefetch = ChecksummedArrays(
-                "records", *self._prefetched, *self.row_request
-            )
+    def replace_categories(self, categories: Int32Array, request: RowRequest) -> None:
+        """Make the prefetched records refer to the rows of request."""
+        assert self._prefetched is not None
+        earlier = self._checksummed_prefetch
+        self._set_prefetched(self._prefetched._replace(categories=categories), *request)
+        earlier.verify_checksums()
 
     def start_slice(self, wait_for_units: WaitForUnits) -> None:
         start, stop = self.positions.start, self.positions.stop
@@ -74,6 +71,10 @@ class SlicePass:
         indices = np.concatenate(self._read_indices)
         return len(indices), compute_index_digest(indices)
 
+    def _set_prefetched(self, batch: Batch, *other_arrays: Int64Array) -> None:
+        self._prefetched = batch
+        self._checksummed_prefetch = ChecksummedArrays("records", *batch, *other_arrays)
+
     def _read_batch(self, start: int, stop: int) -> Batch:
         self._raise_if_aborted()  # a recovery must not wait for the rest of a long slice
         self._read_indices.append(self._get_indices(range(start, stop)))
@@ -91,3 +92,16 @@ class SlicePass:
     def _get_indices(self, positions: range) -> Int64Array:
         start = positions.start - self.positions.start
         return self._indices[start : start + len(positions)]
+
+
+def build_row_request(layout: Layout, slices: Sequence[SlicePass]) -> RowRequest | None:
+    """Read all records of slices, and return one request for their embedding rows."""
+    batches = {item: batch for item in slices if (batch := item.prefetch_records(None))}
+    if not batches:
+        return None
+    parts = [batch.categories for batch in batches.values()]
+    categories, request = renumber_categories(layout, np.concatenate(parts))
+    for item, part in zip(batches, parts, strict=True):
+        item.replace_categories(categories[: len(part)], request)
+        categories = categories[len(part) :]
+    return request

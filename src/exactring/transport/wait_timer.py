@@ -17,6 +17,7 @@ class WaitTimer:
     def __init__(self) -> None:
         self.transit_times_s: defaultdict[int, float] = defaultdict(float)  # by sender's rank
         self.received_byte_count = 0  # from other hosts
+        self.is_suspended = False  # while another thread computes for the step, no wait starts
         self._total_s = self._started_at_s = self._stopped_at_s = self._charged_until_s = 0.0
 
     @property
@@ -29,14 +30,16 @@ class WaitTimer:
         return self._total_s + (time.monotonic() - self._started_at_s if self.is_waiting else 0.0)
 
     def start_wait(self) -> None:
-        self._started_at_s, self._stopped_at_s = time.monotonic(), math.inf
+        self._started_at_s = now_s = time.monotonic()
+        self._stopped_at_s = now_s if self.is_suspended else math.inf
 
     def stop_wait(self) -> float:
-        """Return the duration of the wait."""
-        self._stopped_at_s = time.monotonic()
-        duration_s = self._stopped_at_s - self._started_at_s
-        self._total_s += duration_s
-        return duration_s
+        """Return the time since start_wait."""
+        now_s = time.monotonic()
+        if self.is_waiting:
+            self._stopped_at_s = now_s
+            self._total_s += now_s - self._started_at_s
+        return now_s - self._started_at_s
 
     def record_transit(self, rank: int, due_at_s: float, now_s: float) -> None:
         """Charge rank the part of the last wait after due_at_s, when its frame was due."""

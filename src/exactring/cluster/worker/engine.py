@@ -46,13 +46,14 @@ class Engine(NamedTuple):
     def open_slice(self, step: int, cursor: int, positions: range, is_own: bool) -> ReadRecords:
         """Return a reader of the records at positions of step, once they are on this machine.
 
-        cursor is the data cursor after the step before. Only an own slice starts prefetching.
+        cursor is the data cursor after the step before. is_own is false for a recomputation.
         """
         source = self.source
         if isinstance(source, PagePrefetcher):
-            read = source.wait_for_slice if is_own else source.fetch_slice
             with self.resources.watchdog.declare_wait("pages"):
-                source = read(step, cursor, positions) if positions else None
+                source = (
+                    source.wait_for_slice(step, cursor, positions, is_own) if positions else None
+                )
         return functools.partial(_read_records, self.resources, source)
 
 

@@ -4,6 +4,7 @@ import heapq
 import threading
 import time
 from collections.abc import Callable, Collection, Hashable, Iterable, Sequence
+from concurrent.futures import Future
 from typing import Any, NamedTuple
 
 from exactring.kernels.threads import ThreadPool
@@ -60,6 +61,7 @@ class Graph:
         priority: tuple[int, ...] = (),
         payload_limit: int = 0,
         predecessors: Collection[int] = (),
+        is_late: bool = False,
     ) -> int:
         """Return the task's index. It also waits for the tasks whose indices are predecessors."""
         task, index = Task(run, tuple(inputs), priority), len(self.tasks)
@@ -71,7 +73,7 @@ class Graph:
                 )
         for predecessor in predecessors:
             self.successors[predecessor].append(index)
-        if any(key.kind in self._late_kinds for key in _list_frames(task.inputs)):
+        if is_late or any(key.kind in self._late_kinds for key in _list_frames(task.inputs)):
             self._late_indices.add(index)
         self.tasks.append(task)
         self.successors.append([])
@@ -141,6 +143,20 @@ class Dataflow:
     def signal(self, event: Hashable, value: Any = None) -> None:
         with self._changed:
             self._provide_input(event, value)
+
+    def signal_when_done(self, event: Hashable, future: Future[None]) -> None:
+        """Signal event when future is done. Until then, no wait counts as one for peers."""
+
+        def signal_event(_: Future[None]) -> None:
+            self.waits.is_suspended = False
+            with self._changed:
+                if self._error is None:  # otherwise the I/O thread may have stopped
+                    self._provide_input(event, None)
+                    if self._io_thread:
+                        self._io_thread.wake_server()
+
+        self.waits.is_suspended = True
+        future.add_done_callback(signal_event)
 
     def check_header(self, header: Header) -> None:
         limit = self.payload_limits.get(header.key[:2], -1)

@@ -13,7 +13,7 @@ from exactring.step.codec.packing import compute_packed_limit
 from exactring.step.collective.dataflow import Graph
 from exactring.step.collective.routes import NO_PEER, Hops, Mask, Phase
 from exactring.step.collective.topology import NO_TILE, Tiling
-from exactring.step.context import PEERS_READY, RingContext, get_layer_event
+from exactring.step.context import PEERS_READY, WEIGHTS_UNUSED, RingContext, get_layer_event
 from exactring.step.dense.frame_coalescer import FrameCoalescer
 from exactring.step.dense.pipeline import Action, ChunkBatch, Total, process_chunks
 from exactring.step.dense.waves import assign_waves
@@ -31,6 +31,7 @@ _DIFFERENCES_PER_SUM = 8  # in packed bytes, at least
 # for frames and waves, so they grow with the threads too (journal/native-tasks.md).
 _BATCH_VALUES_PER_THREAD = 4 * CHUNK_VALUE_COUNT
 _PRIORITY = 2  # after the sparse tasks, whose path starts last
+_GATHER_ACTIONS = Action.GATHER | Action.ADD_DIFFERENCES
 _FAILPOINTS = {
     Kind.DENSE_PARTIAL: "ring.reduce",
     Kind.DENSE_TOTAL: "ring.replicate",
@@ -79,6 +80,8 @@ class DenseFlow:
     def __init__(self, context: RingContext, tiling: Tiling, is_recomputed: bool) -> None:
         self._context, self._tiling, layout = context, tiling, context.layout
         self._is_recomputed = is_recomputed
+        # While a check reads the compute weights, all differences wait as packed parts.
+        self._defers_differences = is_recomputed and context.computes
         tensor_layers = np.array([tensor.layer_index for tensor in layout.tensors])
         self._layers = tensor_layers[layout.chunk_table[: layout.dense_chunk_count, 0]].tolist()
         self._value_counts = layout.chunk_value_counts[: layout.dense_chunk_count].tolist()
@@ -123,6 +126,8 @@ class DenseFlow:
                 groups[key].append((chunk, actions))
         for key, members in groups.items():
             self._add_batches(key, members)
+        if self._defers_differences:
+            self._add_deferred_batches()
         for kind, frames in outgoing.items():
             self._add_senders(kind, frames)
         return coalescer.sources, coalescer.targets
@@ -195,11 +200,24 @@ class DenseFlow:
             key = _TaskKey(Kind.DENSE_TOTAL, False, inputs, (_PRIORITY, wave, True))
             tasks.append((key, self._choose_update_actions(chunk)))
         inputs = self._list_events(Kind.DENSE_DIFFERENCES, chunk)
-        if inputs and self._context.computes:
-            priority = (_PRIORITY, wave) if self.stop_units else (_PRIORITY + 1,)
-            key = _TaskKey(Kind.DENSE_DIFFERENCES, False, inputs, priority)
-            tasks.append((key, Action.GATHER | Action.ADD_DIFFERENCES))
+        if inputs and self._context.computes and not self._defers_differences:
+            tasks.append((self._get_gather_key(wave, inputs), _GATHER_ACTIONS))
         return tasks
+
+    def _get_gather_key(self, wave: int, inputs: tuple[Hashable, ...]) -> _TaskKey:
+        priority = (_PRIORITY, wave) if self.stop_units else (_PRIORITY + 1,)
+        return _TaskKey(Kind.DENSE_DIFFERENCES, False, inputs, priority)
+
+    def _add_deferred_batches(self) -> None:
+        """Add one task for each wave, which applies its differences, own or received."""
+        kind, waves = Kind.DENSE_DIFFERENCES, defaultdict(list)
+        for chunk, wave in enumerate(self._waves):
+            self._incoming.setdefault((kind, chunk), [_Part(kind, chunk, NO_PEER)])
+            waves[wave].append(chunk)
+        for wave, chunks in waves.items():
+            events = self._coalescer.list_events(self._incoming[kind, chunk][0] for chunk in chunks)
+            key = self._get_gather_key(wave, (WEIGHTS_UNUSED, *events))
+            self._add_batch(key, [(chunk, _GATHER_ACTIONS) for chunk in chunks])
 
     def _list_events(self, kind: Kind, chunk: int) -> tuple[Hashable, ...]:
         return self._coalescer.list_events(self._incoming.get((kind, chunk), ()))
@@ -210,13 +228,16 @@ class DenseFlow:
     def _choose_update_actions(self, chunk: int) -> int:
         routes = self._context.routes
         missing_count: int = self._context.plan.holders[chunk].tolist().count(NO_PEER)
+        use_differences = (
+            Action.PACK_DIFFERENCES if self._defers_differences else Action.ADD_DIFFERENCES
+        )
         report = Action.REPORT | Action.MISSING_REPLICA * missing_count
         return (
             Action.UPDATE
             | report * bool(routes.is_reporter[chunk])
             | Action.CONFIRM * bool(self._is_recomputed and routes.is_confirmer[chunk])
             | Action.PACK_DIFFERENCES * ((Kind.DENSE_DIFFERENCES, chunk) in self._stages)
-            | Action.ADD_DIFFERENCES * self._context.computes
+            | use_differences * self._context.computes
         )
 
     def _add_batches(self, key: _TaskKey, members: list[tuple[int, int]]) -> None:
@@ -259,7 +280,9 @@ class DenseFlow:
         update_count = np.count_nonzero(actions & Action.UPDATE)
         task = _Task(key, batch, layer_index, event, hashed, int(update_count))
         run = functools.partial(self._run_batch, task)
-        task_index = coalescer.graph.add_task(run, inputs, key.priority)
+        task_index = coalescer.graph.add_task(
+            run, inputs, key.priority, is_late=key.kind == Kind.DENSE_DIFFERENCES
+        )
         if (actions & Action.ADD_DIFFERENCES).any():
             self.applying_tasks[self._waves[members[0][0]]].append(task_index)
 

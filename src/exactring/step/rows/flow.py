@@ -16,7 +16,13 @@ from exactring.job.arrays import Bytes, SparseRows
 from exactring.kernels.random import MASK_64
 from exactring.numerics.model.gradients.embedding_gradients import NO_ROWS
 from exactring.step.collective.dataflow import Graph
-from exactring.step.context import PEERS_READY, RingContext, StepRecords, get_layer_event
+from exactring.step.context import (
+    PEERS_READY,
+    WEIGHTS_UNUSED,
+    RingContext,
+    StepRecords,
+    get_layer_event,
+)
 from exactring.step.rows import requests as row_requests
 from exactring.step.rows.codec import RowCodec
 from exactring.step.rows.requests import RowRequest
@@ -62,6 +68,7 @@ class SparseFlow:
         self._codec, self._request_codec = RowCodec(layout), RowCodec(layout, has_counts=True)
         self._stored_request = self._request = row_requests.create_empty_request(layout)
         self._stored_checksum = 0
+        self._table_writes: list[Callable[[], None]] = []  # they wait for WEIGHTS_UNUSED
         # By level, and there by peer; this worker's own share is under its rank.
         self._requests_up: list[dict[int, SparseRows]] = [{} for _ in self._levels]
         self._requests_down: list[dict[int, SparseRows]] = [{} for _ in self._levels]
@@ -122,7 +129,8 @@ class SparseFlow:
             )
         if is_recomputed and len(self._confirmed_chunks):
             graph.add_barrier(self._hash_confirmed_chunks, awaits_late=False, start=first_task)
-        return storing_tasks
+        inputs = [WEIGHTS_UNUSED] if updates and context.computes else []
+        return [graph.add_task(self._write_tables, inputs, (), 0, storing_tasks, is_late=updates)]
 
     def _add_level_tasks(self, graph: Graph, index: int) -> int:
         """Return the index of the level's last task."""
@@ -262,17 +270,31 @@ class SparseFlow:
         if differences is None:
             return NO_ROWS
         differences = self._codec.drop_zero_rows(differences)
-        checksum = self._add_differences(differences)
+        self._add_differences(differences)
         if is_owner:
+            checksum = self._codec.compute_checksum(differences)
             context.records.delivered_row_checksums.append(checksum * self._copy_count)
         return differences
 
-    def _add_differences(self, differences: SparseRows) -> int:
-        context, checksum = self._context, self._codec.compute_checksum(differences)
-        if context.computes:
-            context.weights.add_embedding_differences(differences)
-            context.records.delivered_row_checksums.append(-checksum)
-        return checksum
+    def _add_differences(self, differences: SparseRows) -> None:
+        if self._context.computes:
+            self._table_writes.append(functools.partial(self._write_differences, differences))
+
+    def _write_differences(self, differences: SparseRows) -> None:
+        context = self._context
+        context.weights.add_embedding_differences(differences)
+        context.records.delivered_row_checksums.append(-self._codec.compute_checksum(differences))
+
+    def _write_fetched_rows(self, rows: SparseRows) -> None:
+        context = self._context
+        row_requests.store_fetched_rows(context.layout, context.weights, self._request, rows.values)
+        self._stored_request = self._request
+        self._stored_checksum = self._checksum_stored_rows()
+        context.records.delivered_row_checksums.append(-self._codec.compute_checksum(rows))
+
+    def _write_tables(self, _: list[Any]) -> None:
+        while self._table_writes:
+            self._table_writes.pop()()
 
     def _hash_owned_chunks(self, _: list[Any]) -> None:
         self._context.hash_chunks(np.flatnonzero(self._routes.owned_chunks) + self._first_chunk)
@@ -286,12 +308,7 @@ class SparseFlow:
         """rows has all that this worker requested at level index. Serve the level before."""
         context = self._context
         if index == 0:
-            row_requests.store_fetched_rows(
-                context.layout, context.weights, self._request, rows.values
-            )
-            self._stored_request = self._request
-            self._stored_checksum = self._checksum_stored_rows()
-            context.records.delivered_row_checksums.append(-self._codec.compute_checksum(rows))
+            self._table_writes.append(functools.partial(self._write_fetched_rows, rows))
             return
         requests = self._requests_down[index - 1]
         for peer in self._levels[index - 1].sources:

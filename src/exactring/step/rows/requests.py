@@ -10,7 +10,7 @@ from typing import NamedTuple
 import numpy as np
 from numba import types
 
-from exactring.job.arrays import Batch, Bytes, Int32Array, Int64Array, SparseRows
+from exactring.job.arrays import Bytes, Int32Array, Int64Array, SparseRows
 from exactring.job.layout import Layout
 from exactring.kernels.ir.memory import copy_bytes, get_address, prefetch
 from exactring.kernels.jit import compile_kernel
@@ -44,16 +44,16 @@ def create_empty_request(layout: Layout) -> RowRequest:
     return RowRequest(np.empty(0, np.int64), np.zeros_like(layout.embedding_row_starts))
 
 
-def renumber_categories(layout: Layout, batch: Batch) -> tuple[Batch, RowRequest]:
-    """Return batch with each category replaced by its index among its table's requested rows."""
-    keys = _build_sort_keys(batch.categories)
+def renumber_categories(layout: Layout, categories: Int32Array) -> tuple[Int32Array, RowRequest]:
+    """Replace each category by its index among its table's requested rows."""
+    keys = _build_sort_keys(categories)
     keys.sort()
-    categories, rows = np.empty(batch.categories.shape, np.int32), np.empty(keys.size, np.int64)
+    categories, rows = np.empty(categories.shape, np.int32), np.empty(keys.size, np.int64)
     table_starts = np.zeros_like(layout.embedding_row_starts)
     if not _number_rows(keys, layout.embedding_row_starts, categories, rows, table_starts):
         cardinalities = np.diff(layout.embedding_row_starts)
         raise ValueError(f"a category is outside the cardinalities {cardinalities}")
-    return batch._replace(categories=categories), RowRequest(rows[: table_starts[-1]], table_starts)
+    return categories, RowRequest(rows[: table_starts[-1]], table_starts)
 
 
 def restore_row_numbers(layout: Layout, request: RowRequest, sums: SparseRows) -> SparseRows:

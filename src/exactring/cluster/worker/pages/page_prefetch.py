@@ -138,7 +138,7 @@ class PagePrefetcher:
         self._client: PageClient | None = None
         self._generation: _Generation | None = None
         self._window_lock = threading.Lock()
-        self._stream = _Stream()
+        self._streams = {True: _Stream(), False: _Stream()}  # for own slices, and for checked ones
 
     @property
     def page_error(self) -> str | None:
@@ -168,21 +168,27 @@ class PagePrefetcher:
     def begin_generation(self, peers: Peers) -> None:
         """Use peers from now on. The windows stay, since their pages are verified."""
         self._generation = _Generation(peers, self._access, self._get_client(peers.tls))
-        self._stream.prefetch = None
+        for stream in self._streams.values():
+            stream.prefetch = None
 
     def discard_memory(self) -> None:
         """Between generations, drop the pages and their hashes, which may have a flipped bit."""
-        self._stream.windows = []
+        for stream in self._streams.values():
+            stream.windows = []
         self._access.reload_page_hashes()
 
-    def wait_for_slice(self, step: int, cursor: int, positions: range) -> Window:
+    def wait_for_slice(
+        self, step: int, cursor: int, positions: range, is_own: bool = True
+    ) -> Window:
         """Return a window with the records at positions of step. cursor is that of the step before.
 
         It waits through an outage of the store, and raises CancelledError if the generation ends.
         """
         assert self._generation is not None
-        stream = self._stream
+        stream = self._streams[is_own]
         with self._window_lock:
+            if not is_own and (window := self._streams[True].find_window(step, positions)):
+                return window
             fetch, window = stream.prefetch, stream.find_window(step, positions)
             is_needed = fetch and not window and fetch.extent.has_slice(step, positions)
             if fetch and (is_needed or fetch.future.done()):
@@ -203,13 +209,6 @@ class PagePrefetcher:
                 stream.prefetch = self._start_fetch(extent) if extent else None
             return window
 
-    def fetch_slice(self, step: int, cursor: int, positions: range) -> Window:
-        """Like wait_for_slice, for positions that the following steps do not need."""
-        with self._window_lock:
-            return self._stream.find_window(step, positions) or self._fetch_step(
-                step, cursor, positions
-            )
-
     def serve_request(self, connection: Connection, request: PageRequest | DatasetRequest) -> None:
         if generation := self._get_live_generation():
             # Until the share is set, a request to load a shard would read only its pages.
@@ -226,7 +225,8 @@ class PagePrefetcher:
     def _start_fetch(self, extent: Extent) -> _Fetch:
         generation, steps = self._generation, extent.steps
         assert generation is not None
-        known = [window for window in self._stream.windows if steps.start in window.extent.steps]
+        windows = [window for stream in self._streams.values() for window in stream.windows]
+        known = [window for window in windows if steps.start in window.extent.steps]
 
         def fetch_window() -> Window:
             exchange = generation.exchange.result()
