@@ -1,6 +1,7 @@
 """A generation's data plane: it steps while all members are in it and can reach each other."""
 
 from exactring.cluster import protocol
+from exactring.cluster.protocol import STALL_DELAY_S
 
 HALF_STEP_S = 0.04
 MAX_PEER_COUNT = 64
@@ -11,7 +12,7 @@ class Ring:
         self._world, self._number, self._plan = world, number, plan
         self._workers = [world.ports[member.port] for member in plan.members]
         self._step, self._is_synchronized, self._is_last = plan.step, False, False
-        self._progress_at_s = world.clock.now_s
+        self._progress_at_s = self._stalled_at_s = world.clock.now_s
         world.clock.call_later(0, self._advance)
 
     def _is_member(self, worker):
@@ -39,6 +40,10 @@ class Ring:
         ):
             for worker in members:
                 self._report_timeout(worker)
+        elif world.clock.now_s - max(self._progress_at_s, self._stalled_at_s) > STALL_DELAY_S:
+            self._stalled_at_s = world.clock.now_s
+            for worker in members:
+                worker.report_stall()
 
     def _report_timeout(self, worker):
         if not worker.is_paused:

@@ -160,9 +160,8 @@ def measure_detection_s(world, names):
     frozen_at_s, workers = world.clock.now_s, [world.workers[name][0] for name in names]
     for worker in workers:
         worker.is_paused = True
-    run_until_event(world, "generation_ended")
+    world.clock.run_until(frozen_at_s + 60, lambda: get_status(world).missing_machines == (*names,))
     detection_s = world.clock.now_s - frozen_at_s
-    run_until_event(world, "training_resumed")
     for worker in workers:
         worker.resume()
     run_for(world, world.timeout_s)
@@ -170,11 +169,11 @@ def measure_detection_s(world, names):
 
 
 @pytest.mark.parametrize(
-    ("timeout_s", "frozen_count", "delay_s", "expected_s"),
-    [(5, 1, 0, 2.6), (10, 1, 0, 5), (2, 1, 0, 2), (5, 2, 0, 5), (5, 1, 60, 5)],
+    ("timeout_s", "frozen_count", "delay_s"),
+    [(5, 1, 0), (10, 1, 0), (2, 1, 0), (5, 2, 0), (5, 1, 60)],
 )
-def test_only_a_machine_that_has_just_timed_out_alone_has_a_shorter_timeout(
-    timeout_s, frozen_count, delay_s, expected_s
+def test_suspect_is_lost_after_the_failure_timeout_and_blamed_if_that_repeats(
+    timeout_s, frozen_count, delay_s
 ):
     world = create_large_world(6, timeout_s=timeout_s, step_count=1200)
     run_until_event(world, "training_resumed")
@@ -182,7 +181,7 @@ def test_only_a_machine_that_has_just_timed_out_alone_has_a_shorter_timeout(
     assert measure_detection_s(world, names) > 0.75 * timeout_s
     run_for(world, delay_s)
     assert get_status(world).machine_count == 6
-    assert expected_s - 0.25 * timeout_s < measure_detection_s(world, names) < expected_s + 0.2
+    assert 0.75 * timeout_s < measure_detection_s(world, names) < timeout_s + 0.2
     assert list_quarantined(world) == (set(names) if (frozen_count, delay_s) == (1, 0) else set())
 
 

@@ -11,6 +11,7 @@ from exactring.cluster import protocol
 from exactring.cluster.control.health.heartbeats import HEARTBEAT_INTERVAL
 from exactring.cluster.machine.events import LeaderHeard, LeaderMissed, ProcessExit, ProcessId, Role
 from exactring.cluster.worker.leader.reporter import Reporter
+from exactring.cluster.worker.leader.stall_reports import is_stall_reporter
 from exactring.job.hashes import hash_job
 from exactring.storage.commit_record import Failure, MachineId
 from tests.simulation.clock import Pipe
@@ -150,6 +151,8 @@ class Worker(SupervisedProcess):
                 self._receive_plan(content)
             case protocol.CopyHistory():
                 self._use_disk(self._copy_history, connection, message)
+            case protocol.Ping():
+                connection.send(protocol.Pong())
             case protocol.Survey(number):
                 self.start = self._relayed_start = None
                 connection.send(protocol.MemoryReport(number, self._describe_memory()))
@@ -341,6 +344,11 @@ class Worker(SupervisedProcess):
             self.call_later(self._world.timeout_s / 8, self._confirm_copies, connection, request)
         else:
             connection.send(protocol.CopiesConfirmed(request.number, machines))
+
+    def report_stall(self):
+        is_reporter = is_stall_reporter(self.start.rank, len(self.plan.members))
+        if is_reporter and self._connection and not self.is_paused:
+            self._connection.send(protocol.Stalled(self.start.generation))
 
     def report_failure(self, cause, peer_rank=None, *silent_ranks):
         failure = protocol.GenerationFailed(

@@ -30,6 +30,7 @@ MAX_MESSAGE_BYTES = 128 << 20  # of one WebSocket frame
 ENTRIES_PER_PAGE = 2000
 PAGE_BYTES = 2 << 20  # a page has fewer entries if they would be larger
 MAX_EPOCH = 1 << 30  # a generation number is its epoch times 2**32, and must fit 63 bits
+STALL_DELAY_S = 0.1  # without progress, after which the leader pings the workers
 
 Positive = Annotated[int, Meta(ge=1, le=1 << 20)]
 # How a generation saves the step at which it starts. "blocking" trains only once that is published.
@@ -168,6 +169,10 @@ class ConfirmEpoch(Message, frozen=True):
     """Answered by EpochConfirmation, even while a disk request is under way."""
 
     round_number: int
+
+
+class Ping(Message, frozen=True):
+    """Answered by Pong at once. A worker that owes the answer may become a suspect."""
 
 
 class Survey(Message, frozen=True):
@@ -464,6 +469,16 @@ class EpochConfirmation(Message, frozen=True):
     promised_leader_id: str
 
 
+class Pong(Message, frozen=True):
+    pass
+
+
+class Stalled(Message, frozen=True):
+    """The worker's step is overdue, and has made no progress for STALL_DELAY_S."""
+
+    generation: Natural
+
+
 class MemoryState(Struct, frozen=True, kw_only=True):
     job_hash: str
     step: Natural
@@ -607,6 +622,7 @@ GenerationMessage = (
     MemoryReport
     | EntriesSent
     | FirstStepCompleted
+    | Stalled
     | Prepared
     | GenerationEnded
     | Saved
@@ -620,6 +636,7 @@ CoordinatorMessage = (
     | ReplaceHistory
     | SwitchRun
     | ConfirmEpoch
+    | Ping
     | Survey
     | SendEntries
     | Start
@@ -653,6 +670,7 @@ WorkerMessage = (
     | HistoryReply
     | FilePart
     | EpochConfirmation
+    | Pong
     | GenerationMessage
     | DiskFailed
     | ChunksCopied

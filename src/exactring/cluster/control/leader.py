@@ -50,6 +50,7 @@ MAX_EAGER_WORKER_COUNT = 32
 # Beyond 200 workers, passes are further apart than ticks, which keeps their share of a core fixed.
 PASS_INTERVAL_PER_WORKER_S = 0.00025
 _LONGER_LEDGER_REASON = "its ledger is ahead of the one being recomputed"
+_HEARTBEAT_MESSAGES = protocol.Heartbeat, protocol.Pong, protocol.Stalled
 _PASS_EVENTS = events.Tick, events.StopRequested, events.RetireRequested
 
 
@@ -179,9 +180,12 @@ class Leader:
     def _count_tick(self) -> bool:
         """Note for how long the leader has not run, and return whether a pass is due."""
         now_s = self._context.now_s
-        self._unobserved_s += max(0.0, now_s - self._ticked_at_s - MAX_TICK_GAP_S)
-        self._ticked_at_s = now_s
-        if now_s < self._pass_due_at_s:
+        gap_s, self._ticked_at_s = now_s - self._ticked_at_s, now_s
+        self._unobserved_s += max(0.0, gap_s - MAX_TICK_GAP_S)
+        suspect_ids = self._roster.suspicion.count_tick(gap_s)
+        if suspect_ids and self._state.recovery:
+            self._state.recovery.record_suspects([self._roster.workers[i] for i in suspect_ids])
+        elif now_s < self._pass_due_at_s:
             return False
         interval_s = PASS_INTERVAL_PER_WORKER_S * len(self._roster.workers)
         self._pass_due_at_s = now_s + interval_s - events.TICK_INTERVAL_S / 2
@@ -238,6 +242,9 @@ class Leader:
         match message:
             case protocol.Heartbeat():
                 worker.record_heartbeat(message)
+            case protocol.Pong():
+                change_duration_s = self._roster.policy.change_duration_s
+                self._roster.suspicion.receive_pong(worker.connection_id, change_duration_s)
             case protocol.LedgerPage(entries) if len(worker.pages) <= self._context.run.job.steps:
                 worker.add_page(entries)
             case protocol.MachineState() if machine.pending_request_worker is worker:
@@ -508,4 +515,4 @@ def _concerns_reads(event: Event) -> bool:
 
 
 def _is_heartbeat(event: Event) -> bool:
-    return isinstance(event, events.Received) and isinstance(event.message, protocol.Heartbeat)
+    return isinstance(event, events.Received) and isinstance(event.message, _HEARTBEAT_MESSAGES)

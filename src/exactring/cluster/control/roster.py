@@ -16,6 +16,7 @@ from exactring.cluster.control.health.disk_stalls import DiskStalls
 from exactring.cluster.control.health.findings import Finding
 from exactring.cluster.control.health.heartbeats import Heartbeats
 from exactring.cluster.control.health.quarantine_policy import QuarantinePolicy
+from exactring.cluster.control.health.suspicion import SuspicionDetector
 from exactring.cluster.protocol import (
     Heartbeat,
     Hello,
@@ -168,6 +169,7 @@ class Roster:
         self.largest_ring_size = 0
         self.policy = QuarantinePolicy(context)
         self.heartbeats = Heartbeats(context)
+        self.suspicion = SuspicionDetector(context)
         self.disk_stalls = DiskStalls(context, STALL_LIMIT)
         self._name_conflicts: dict[MachineId, tuple[str, float]] = {}  # its host and last attempt
         self._machines_by_disk_id: dict[str, Machine] = {}
@@ -220,6 +222,7 @@ class Roster:
     def remove(self, worker: Worker) -> None:
         machine = self.get_machine(worker)
         del self.workers[worker.connection_id], machine.workers[worker.hello.worker_index]
+        self.suspicion.remove_worker(worker.connection_id)
         if not worker.is_leaving:
             self.unplanned_change_at_s = self._context.now_s
         if machine.pending_request_worker is worker:
@@ -249,6 +252,13 @@ class Roster:
 
     def is_connected(self, worker: Worker) -> bool:
         return worker.connection_id in self.workers
+
+    def is_suspect(self, worker: Worker) -> bool:
+        """Return whether worker owes a Pong for so long that the steps go on without it."""
+        return worker.connection_id in self.suspicion.suspects
+
+    def is_responsive(self, worker: Worker) -> bool:
+        return self.is_connected(worker) and not self.is_suspect(worker)
 
     def request(
         self, machine: Machine, request: MachineRequest, entries: Sequence[LedgerEntry] = ()
@@ -399,13 +409,10 @@ class Roster:
         heard_at_s = [worker.heard_at_s for worker in self.workers.values()]
         timeout_s = self.heartbeats.choose_timeout_s(heard_at_s, len(self.machines))
         oldest_s = context.now_s - timeout_s
-        suspect_oldest_s = context.now_s - self.heartbeats.choose_suspect_timeout_s(timeout_s)
         suspect_stall_s, silent_workers = self.disk_stalls.suspect_stall_s, []
         stalls_s: dict[MachineId, float] = {}
         for worker in self.workers.values():
-            if worker.heard_at_s < suspect_oldest_s and (
-                worker.heard_at_s < oldest_s or self.heartbeats.is_suspect(worker.hello.machine)
-            ):
+            if worker.heard_at_s < oldest_s:
                 silent_workers.append(worker)
             elif (stall_s := worker.heartbeat.disk_stall_s) > suspect_stall_s:
                 key = worker.hello.machine

@@ -31,6 +31,7 @@ from exactring.cluster.worker.leader.machine_requests import (
     restart_without_history,
 )
 from exactring.cluster.worker.leader.peer_updates import PeerUpdater
+from exactring.cluster.worker.leader.stall_reports import is_stall_reporter, report_stalls
 from exactring.cluster.worker.resources import Resources, Send
 from exactring.cluster.worker.state.backup_upload import BackupUploader
 from exactring.cluster.worker.state.history_copy import copy_history
@@ -96,6 +97,7 @@ class _WorkerProcess:
         self._is_done = False  # it exits because the job has ended
         self._expects_leader = True  # the last one has not announced its exit
         self._loop_alarm_count = 0
+        self._stall_reporter: asyncio.Task[None] | None = None
 
     async def run(self) -> int:
         asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, self._exit_requested.set)
@@ -251,12 +253,13 @@ class _WorkerProcess:
                 self._promise_thread.submit(
                     lambda: send(protocol.EpochConfirmation(number, *read_promise(resources)))
                 )
+            case protocol.Ping():
+                send(protocol.Pong())
             case protocol.Survey(number):
                 self._link_reports.surveyed_number = number
                 self._training.survey(number, send)
             case protocol.Start():
-                self._training.job_end.has_trained = True
-                self._training.start(message, send)
+                self._start_generation(message, send)
             case protocol.Prepare():
                 self._training.prepare_generation(message, send)
             case protocol.CancelPreparation():
@@ -308,6 +311,14 @@ class _WorkerProcess:
                 send(protocol.DoneReceived())
                 self._training.job_end.has_received_done = True
                 self._end_job()
+
+    def _start_generation(self, start: protocol.Start, send: Send) -> None:
+        self._training.job_end.has_trained = True
+        generation = self._training.start(start, send)
+        if is_stall_reporter(start.rank, len(generation.plan.members)):
+            # self._send changes if another leader adopts the generation.
+            reports = report_stalls(self._resources, generation, lambda item: self._send(item))
+            self._stall_reporter = asyncio.create_task(reports)
 
     async def _wait_for_job_end(self) -> None:
         if self._resources.settings.exit_when_done:

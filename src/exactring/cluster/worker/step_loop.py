@@ -61,6 +61,7 @@ class StepLoop:
         self._step_durations_s: list[float] = []
         self._reported_byte_count = 0
         self.recent_step_s = 0.0  # a maximum of the steps' durations that decays
+        self.step_started_at_s = 0.0
 
     def close(self) -> None:
         self._pipeline.close()
@@ -96,7 +97,7 @@ class StepLoop:
             cursor = self._retained_state.entries[-1].data_cursor
             self._pipeline.prepare_first_step(step + 1, cursor)
         while not is_last:
-            step += 1
+            step, self.step_started_at_s = step + 1, started_at_s
             overflow, flags = self._run_step(step)
             if step == plan.step + 1 and self._start.rank == 0:
                 self._send(FirstStepCompleted(self._start.generation))

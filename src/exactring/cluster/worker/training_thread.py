@@ -117,7 +117,7 @@ class TrainingThread:
             self._preparation.prefetch.close()
         self._preparation = None
 
-    def start(self, start: protocol.Start, send: Send) -> None:
+    def start(self, start: protocol.Start, send: Send) -> WorkerGeneration:
         self._cancel_generation()
         self._resources.watchdog.count_progress()
         prefetch = self._preparation.prefetch if self._preparation else None
@@ -128,6 +128,7 @@ class TrainingThread:
         self._thread.submit(
             lambda: generation.run(self.endpoint, self._retained_state, self._get_engine)
         )
+        return generation
 
     def send_entries(self, request: protocol.SendEntries, send: Send) -> None:
         entries = self._retained_state.list_entries(request.first_step, request.last_step)

@@ -39,8 +39,8 @@ class BrokenLinks:
     def resolve_reports(self) -> bool:
         """Avoid each failed link from now on; return whether any machine was quarantined.
 
-        Call it when every worker has answered the survey or timed out: a link to a lost worker
-        was not broken.
+        Call it when every worker has answered the survey, is a suspect or has timed out: a link to
+        a silent worker was not broken.
         """
         if not self._reports:
             return False
@@ -96,7 +96,7 @@ class BrokenLinks:
         peers: defaultdict[str, set[str]] = defaultdict(set)
         accusations: Counter[str] = Counter()
         for worker, peer, has_failed in reports:
-            if roster.is_connected(worker) and roster.is_connected(peer):
+            if roster.is_responsive(worker) and roster.is_responsive(peer):
                 left, right = roster.get_machine(worker), roster.get_machine(peer)
                 if left is not right and roster.is_usable(left) and roster.is_usable(right):
                     link = min(left.id.name, right.id.name), max(left.id.name, right.id.name)

@@ -9,18 +9,13 @@ from collections.abc import Collection
 
 from exactring.cluster import protocol
 from exactring.cluster.control.context import Context
-from exactring.storage.commit_record import MachineId
 
 # Durations, as multiples of the failure timeout.
 HEARTBEAT_INTERVAL = 0.2
 CONGESTED_TIMEOUT_FACTOR = 4
-SUSPICION_DURATION = 12  # after a machine alone has timed out
 
 INTERVAL_PER_WORKER_S = 0.003  # at most 333 heartbeats a second arrive
 MIN_INTERVALS_PER_TIMEOUT = 3.3
-# A suspect's heartbeat may be late by this share of the timeout, or by what a busy host can add.
-SUSPECT_DELAY_SHARE = 0.3
-MIN_SUSPECT_DELAY_S = 1.6
 INTERVALS_PER_LEADER_TIMEOUT = 5  # for which a worker waits before it looks for another leader
 MAX_SENT_PER_PASS = 256  # so that a broadcast does not hold up readers
 MIN_CONGESTED_WORKER_COUNT = 32  # fewer workers cannot overload a coordinator
@@ -35,7 +30,6 @@ class Heartbeats:
         self.interval_s = self._previous_interval_s = HEARTBEAT_INTERVAL * context.timeout_s
         self._due_at_s = self._congested_until_s = context.now_s
         self._unsent_ids: list[int] = []
-        self._suspected_until_s: dict[MachineId, float] = {}
 
     def create_welcome(self) -> protocol.Welcome:
         return protocol.Welcome(self._context.timeout_s, self.interval_s)
@@ -54,20 +48,6 @@ class Heartbeats:
         for connection_id in self._unsent_ids[:MAX_SENT_PER_PASS]:
             context.send(connection_id, welcome)
         del self._unsent_ids[:MAX_SENT_PER_PASS]
-
-    def add_suspect(self, machine_id: MachineId) -> None:
-        """Shorten the timeout of a machine that has just timed out, since it may do so again."""
-        now_s, suspects = self._context.now_s, self._suspected_until_s
-        self._suspected_until_s = {key: s for key, s in suspects.items() if s > now_s}
-        self._suspected_until_s[machine_id] = now_s + SUSPICION_DURATION * self._context.timeout_s
-
-    def is_suspect(self, machine_id: MachineId) -> bool:
-        return self._context.now_s < self._suspected_until_s.get(machine_id, -math.inf)
-
-    def choose_suspect_timeout_s(self, timeout_s: float) -> float:
-        """Return for how long a suspect's worker may be silent, if others may for timeout_s."""
-        delay_s = max(SUSPECT_DELAY_SHARE * timeout_s, MIN_SUSPECT_DELAY_S)
-        return min(timeout_s, max(self.interval_s, self._previous_interval_s) + delay_s)
 
     def choose_timeout_s(self, heard_at_s: Collection[float], machine_count: int) -> float:
         """Return for how long a worker may be silent; heard_at_s has each one's last message.

@@ -25,6 +25,18 @@ class LossDetector:
         self._context, self._roster = context, roster
         self._admitted_at_s: dict[MachineId, float] = {}  # of the members that have trained
         self._losses: dict[MachineId, _Loss] = {}  # since the last step
+        # The members that a suspicion has excluded, with their generation and time of admission.
+        self._suspects: dict[Worker, tuple[Generation, float]] = {}
+
+    def record_suspect(self, worker: Worker, generation: Generation) -> None:
+        admitted_at_s = self._admitted_at_s.get(worker.hello.machine, self._context.now_s)
+        self._suspects[worker] = generation, admitted_at_s
+
+    def record_suspect_loss(self, worker: Worker, silence_s: float) -> None:
+        """worker is lost after the steps have gone on without it. It is blamed as a member is."""
+        if worker in self._suspects:
+            generation, self._admitted_at_s[worker.hello.machine] = self._suspects.pop(worker)
+            self.record_loss(worker, generation, silence_s)
 
     def record_loss(self, worker: Worker, generation: Generation, silence_s: float) -> None:
         """worker, a member of generation, has been lost after silence_s without a message."""
@@ -33,7 +45,7 @@ class LossDetector:
         if earlier and earlier.generation_number == generation.number:
             return
         if earlier:  # a crash loop may keep every generation from its first step
-            self._report_losses()
+            self.report_losses()
         served_s = now_s - silence_s - self._admitted_at_s.pop(machine_id, now_s)
         contribution_s = max(0.0, served_s) / max(1, len(self._roster.machines))
         self._losses[machine_id] = _Loss(
@@ -44,23 +56,22 @@ class LossDetector:
         now_s = self._context.now_s
         if generation.uses_memory:
             self._roster.policy.record_change(now_s - generation.started_at_s)
-        self._report_losses()
+        self.report_losses()
+        self._suspects = {k: v for k, v in self._suspects.items() if self._roster.is_suspect(k)}
         self._admitted_at_s = {
             worker.hello.machine: self._admitted_at_s.get(worker.hello.machine, now_s)
             for worker in generation.workers
         }
 
-    def _report_losses(self) -> None:
+    def report_losses(self) -> None:
         """Machines that were lost together, as in a partition, share the cost."""
         timeout_s, losses, self._losses = self._context.timeout_s, self._losses, {}
         change_count = 2  # the loss and the return
         change_weight = change_count * self._roster.policy.change_duration_s / timeout_s
         for machine_id, loss in losses.items():
             weight = change_weight
-            if loss.silence_s:  # a suspect's shorter timeout is charged as a whole one
+            if loss.silence_s:
                 weight += min(max(1.0, loss.silence_s / timeout_s), MAX_SILENCE_IN_TIMEOUTS)
-                if len(losses) == 1:
-                    self._roster.heartbeats.add_suspect(machine_id)
             reason = "it was lost repeatedly, and cost the job more time than it contributed"
             if loss.is_early:
                 weight = max(weight, EARLY_LOSS_WEIGHT)

@@ -1,6 +1,6 @@
 """One running generation: its plan, its start and its adoption by a new leader."""
 
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 
 import msgspec
 import numpy as np
@@ -19,7 +19,12 @@ from exactring.cluster.control.copies.placement import (
 )
 from exactring.cluster.control.health.heartbeats import LARGE_CLUSTER_MACHINE_COUNT
 from exactring.cluster.control.membership.plan_tree import send_starts
-from exactring.cluster.control.membership.restore import FetchPlanner, RestorePoint, Source
+from exactring.cluster.control.membership.restore import (
+    FetchPlanner,
+    RestorePoint,
+    Source,
+    count_fewest_copies,
+)
 from exactring.cluster.control.memory_checks import check_entry
 from exactring.cluster.control.roster import Worker
 from exactring.cluster.protocol import Member, Saved
@@ -144,6 +149,12 @@ class Generation:
     def retention(self) -> Retention | None:
         published = self._publisher.published
         return published.record.retention if published else None
+
+    def count_fewest_holders(self, is_counted: Callable[[Worker], bool]) -> int:
+        """Return the counted holders of the chunk that has the fewest."""
+        pairs = zip(self.workers, self.held_chunks, strict=True)
+        chunk_lists = (chunks for worker, chunks in pairs if is_counted(worker))
+        return count_fewest_copies(chunk_lists, self._context.layout.chunk_count)
 
     def request_end(self) -> None:
         """Let the workers finish their step, so that no work is lost and no weights need repair."""

@@ -123,7 +123,10 @@ class Recovery:
             self._survey.receive_answer(worker, message)
         elif isinstance(message, protocol.Prepared):
             self._admission.receive_report(worker, message)
-        elif worker in generation.ranks:
+        elif worker not in generation.ranks:
+            if isinstance(message, protocol.EntriesSent):  # from a former suspect
+                worker.take_pages()
+        else:
             try:
                 self._receive_progress(generation, worker, message)
             except StateDivergedError as error:
@@ -149,6 +152,8 @@ class Recovery:
             self._supervise_generation(self.generation, workers)
         if self.generation is None and not (self.is_complete or self._may_adopt):
             self.send_surveys()
+            if self.has_started and self._survey.is_stalled:
+                self._ping_workers(workers)
             if not (self._survey.is_loading_entries or self._timers.is_backing_off):
                 self._start_generation(usable, workers)
         self._advance_archive_recomputation(usable)
@@ -165,7 +170,32 @@ class Recovery:
         ):
             self._losses.record_loss(worker, generation, silence_s)
             self._context.is_pass_due |= generation is self.generation
+        elif self._roster.is_suspect(worker) and not (self.is_complete or worker.is_leaving):
+            self._losses.record_suspect_loss(worker, silence_s)
         self._survey.stop_waiting(worker)
+
+    def record_suspects(self, suspects: list[Worker]) -> None:
+        """End the generation if its other workers can repeat the step without suspects."""
+        roster, generation = self._roster, self.generation or self._previous
+        pinged_at_s = roster.suspicion.suspects[suspects[0].connection_id]
+        self._context.log(
+            "suspected",
+            machines=sorted({worker.hello.machine.name for worker in suspects}),
+            silence_s=round(self._context.now_s - pinged_at_s + protocol.STALL_DELAY_S, 3),
+        )
+        members = [worker for worker in suspects if generation and worker in generation.ranks]
+        for worker in suspects:
+            self._survey.stop_waiting(worker)
+        if not (generation and members):
+            return
+        for worker in members:
+            self._losses.record_suspect(worker, generation)
+        others = set(filter(roster.is_responsive, generation.workers))
+        is_short = find_shortage(self._context, _restrict_machines(roster.list_usable(), others))
+        if not (is_short or self.is_complete) and generation.count_fewest_holders(
+            others.__contains__
+        ):
+            self.end_generation(f"{_describe_worker(members[0])} is silent")
 
     def send_surveys(self) -> None:
         """Take every worker that follows this leader out of whatever generation it is in."""
@@ -197,6 +227,10 @@ class Recovery:
         self._context.is_pass_due = True
         self._roster.largest_ring_size = len(generation.workers)
         self._are_listings_outdated = True
+
+    def _ping_workers(self, workers: list[Worker]) -> None:
+        connected = filter(self._roster.is_connected, workers)
+        self._roster.suspicion.start_round(worker.connection_id for worker in connected)
 
     def _detect_shutdown(self, usable: list[Machine]) -> None:
         """The last backup needs the leaving workers, and a saved step that no longer advances."""
@@ -292,6 +326,9 @@ class Recovery:
             generation.receive_save(worker, message)
         elif isinstance(message, protocol.EntriesSent):
             generation.receive_entries(worker)
+        elif isinstance(message, protocol.Stalled):
+            if generation.is_training or generation.uses_memory:
+                self._ping_workers(generation.workers)
         elif isinstance(message, protocol.GenerationEnded):
             self._end_prepared_generation()
         elif isinstance(message, protocol.FirstStepCompleted):
@@ -408,6 +445,8 @@ class Recovery:
             if generation.save_count > self._shutdown_save_count or self.health.wait_reason:
                 self.end_generation(SHUTDOWN_REASON)
         else:
+            if generation.is_training and not self._roster.suspicion.suspects:
+                self._losses.report_losses()  # of suspects; those that fail together share the blame
             self._prepare_successor(generation, workers)
         if self.is_complete or generation.is_halting:
             self._admission.cancel_preparation()
@@ -419,7 +458,7 @@ class Recovery:
             is_blocked = True  # during an outage of the store, only the absent machines have them
             self._roster.lift_optional_quarantines()
         may_start = (generation.is_training or is_blocked) and self._timers.is_join_due(generation)
-        workers = [worker for worker in workers if not worker.is_leaving]
+        workers = [w for w in workers if not (w.is_leaving or self._roster.is_suspect(w))]
         is_prepared = self._admission.advance_preparation(
             generation, workers, may_start, is_blocked
         )
@@ -481,10 +520,11 @@ class Recovery:
 
         The others then pass their probation beside that generation. Return False if they are
         needed now, or if state must come from disks. Disks are listed only if it may, since that
-        costs the leader a reply from every machine.
+        costs the leader a reply from every machine. Only this start does without the suspects.
         """
         survey, latest = self._survey, self._publisher.latest
-        admitted = self._list_admitted_workers(workers)
+        responsive = list(filter(self._roster.is_responsive, workers))
+        admitted = self._list_admitted_workers(responsive)
         if not admitted or find_shortage(self._context, _restrict_machines(usable, set(admitted))):
             self._refresh_listings()
             return False
@@ -498,7 +538,8 @@ class Recovery:
         if copy_count == 0 or is_behind or self._expects_later_step(point, memories):
             self._refresh_listings()
             return False
-        if copy_count < MIN_HOLDER_COUNT and not self._has_new_machines(workers, admitted):
+        may_wait = copy_count < MIN_HOLDER_COUNT and len(responsive) == len(workers)
+        if may_wait and not self._has_new_machines(workers, admitted):
             return False
         self.pause_reason = None
         if self._previous is None:

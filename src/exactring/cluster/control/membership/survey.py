@@ -21,19 +21,26 @@ class Survey:
         self._memories: WeakKeyDictionary[Worker, MemoryState | None] = WeakKeyDictionary()
         self._pending: set[Worker] = set()  # surveyed, connected, and without an answer
         self._entry_source: Worker | None = None
+        self._progressed_at_s = context.now_s  # the last request or answer
 
     @property
     def is_loading_entries(self) -> bool:
-        return self._entry_source is not None and self._roster.is_connected(self._entry_source)
+        return self._entry_source is not None and self._roster.is_responsive(self._entry_source)
+
+    @property
+    def is_stalled(self) -> bool:
+        is_waiting = bool(self._pending) or self.is_loading_entries
+        return is_waiting and self._context.now_s > self._progressed_at_s + protocol.STALL_DELAY_S
 
     def clear_answers(self) -> None:
         self._surveyed, self._memories = WeakSet(), WeakKeyDictionary()
         self._pending = set()
 
     def stop_waiting(self, worker: Worker) -> None:
-        """worker has answered, or is lost."""
+        """worker has answered, or is a suspect or lost."""
         if worker in self._pending:
             self._pending.remove(worker)
+            self._progressed_at_s = self._context.now_s
             self._context.is_pass_due |= not self._pending
 
     def send_requests(self, generation_number: int) -> None:
@@ -41,7 +48,9 @@ class Survey:
             for worker in machine.workers.values():
                 if worker not in self._surveyed:
                     self._surveyed.add(worker)
-                    self._pending.add(worker)
+                    self._progressed_at_s = self._context.now_s
+                    if not self._roster.is_suspect(worker):
+                        self._pending.add(worker)
                     self._context.send(worker.connection_id, protocol.Survey(generation_number))
 
     def receive_answer(self, worker: Worker, message: protocol.GenerationMessage) -> None:
@@ -52,6 +61,8 @@ class Survey:
             self._entry_source, self._context.is_pass_due = None, True
             if not self._ledger.extend(worker.take_pages()):
                 self._memories[worker] = None
+        elif isinstance(message, protocol.EntriesSent):  # from a former suspect
+            worker.take_pages()
 
     def has_answers(self, workers: list[Worker]) -> bool:
         return all(worker in self._memories for worker in workers)
@@ -78,7 +89,7 @@ class Survey:
         memories: list[MemoryState | None],
     ) -> None:
         """Ask one worker for the entries up to step, unless the leader knows them already."""
-        known_count = len(self._ledger.entries)
+        known_count, self._entry_source = len(self._ledger.entries), None
         for worker, memory in zip(workers, memories, strict=True):
             if memory and memory.step == step >= known_count:
                 self._entry_source = worker

@@ -1,0 +1,32 @@
+"""Telling the leader that a step is stalled, so that it looks for the worker that is silent."""
+
+import asyncio
+import time
+
+from exactring.cluster.protocol import STALL_DELAY_S, Stalled
+from exactring.cluster.worker.generation import WorkerGeneration
+from exactring.cluster.worker.resources import Resources, Send
+
+# Every worker notices a stall, so a few evenly spaced ones are enough, also if some are silent.
+MAX_REPORTER_COUNT = 8
+_POLL_INTERVAL_S = STALL_DELAY_S / 2
+
+
+def is_stall_reporter(rank: int, member_count: int) -> bool:
+    return rank % -(-member_count // MAX_REPORTER_COUNT) == 0
+
+
+async def report_stalls(resources: Resources, generation: WorkerGeneration, send: Send) -> None:
+    """Send Stalled while a step is longer than the recent ones, and no task of it finishes."""
+    previous_counts, progressed_at_s = (0, 0), time.monotonic()
+    while not (generation.has_ended or generation.cancellation.is_cancelled):
+        await asyncio.sleep(_POLL_INTERVAL_S)
+        executor, loop, now_s = generation.executor, generation.step_loop, time.monotonic()
+        counts = resources.watchdog.progress_count, executor.finished_task_count if executor else 0
+        is_overdue = loop is None or now_s > loop.step_started_at_s + loop.recent_step_s
+        if counts != previous_counts:
+            previous_counts, progressed_at_s = counts, now_s
+        elif is_overdue and now_s - progressed_at_s >= STALL_DELAY_S:
+            progressed_at_s = now_s
+            send(Stalled(generation.number))
+        del executor, loop  # they would keep an ended generation's buffers during the sleep
