@@ -14,7 +14,7 @@ from exactring.cluster.protocol import (
 )
 from exactring.cluster.worker.resources import Resources, Send
 from exactring.cluster.worker.state.retained_state import RetainedTrainingState
-from exactring.cluster.worker.state.saving import SaveFlags, Saver, is_save_due
+from exactring.cluster.worker.state.saving import SaveFlags, Saver, is_end_due, is_save_due
 from exactring.errors import MismatchError
 from exactring.job.layout import Layout
 from exactring.numerics.held_state import HeldState
@@ -58,7 +58,6 @@ class StepLoop:
         self._executor = executor
         self._saver, self._send, self._get_save_flags = saver, send, get_save_flags
         self._pipeline = StepPipeline(executor, source, plan.last_step, plan.slice_sizes)
-        self._step_durations_s: list[float] = []
         self._reported_byte_count = 0
         self.recent_step_s = 0.0  # a maximum of the steps' durations that decays
         self.step_started_at_s = 0.0
@@ -105,11 +104,12 @@ class StepLoop:
             self.recent_step_s = max(
                 _STEP_TIME_DECAY * self.recent_step_s, started_at_s - previous_s
             )
-            self._step_durations_s += [] if overflow else [round(started_at_s - previous_s, 5)]
+            if overflow is None:
+                self._retained_state.step_durations_s.append(round(started_at_s - previous_s, 5))
             is_last = overflow is not None or step == plan.last_step or SaveFlags.HALT in flags
             if overflow is not None:  # the compute weights keep the step, so they cannot be checked
                 self._save(is_last, overflow)
-            elif SaveFlags.END in flags and not (is_last or plan.archives.includes_step(step)):
+            elif is_end_due(flags) and not (is_last or plan.archives.includes_step(step)):
                 self._executor.wait_for_peers(step)
                 if self._start.rank == 0:
                     self._send(GenerationEnded(self._start.generation))
@@ -121,7 +121,7 @@ class StepLoop:
     def _save(self, is_last: bool, overflow: str | None = None, check_time_s: float = 0.0) -> None:
         step = self._retained_state.entries[-1].step
         sent_byte_count = self._executor.remote_sent_byte_count
-        timings = Timings(self._step_durations_s)
+        timings = Timings(self._retained_state.step_durations_s)
         report = Saved(
             generation=self._start.generation,
             step=step,
@@ -132,7 +132,7 @@ class StepLoop:
             sent_byte_count=sent_byte_count - self._reported_byte_count,
             timings=timings if self._start.rank == 0 else None,
         )
-        self._step_durations_s, self._reported_byte_count = [], sent_byte_count
+        self._retained_state.step_durations_s, self._reported_byte_count = [], sent_byte_count
         self._retained_state.forget_entries(self._saver.published_step)
         self._saver.start_save(self._held_state, report, check_time_s)
         # Training past an unpublished archive would lose it if the generation ended meanwhile.

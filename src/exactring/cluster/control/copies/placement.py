@@ -170,6 +170,29 @@ def place_on_workers(
     return _place_in_machines(layout, groups, machines, in_memory)
 
 
+def keep_holders(
+    holders: Int32Array, new_ranks: Sequence[int], members: Sequence[Member], replica_count: int
+) -> Int32Array | None:
+    """Return holders for members such that no chunk moves; None if a save would lack a copy.
+
+    new_ranks maps each rank of holders to its rank among members, or to NO_PEER. A row ends in
+    NO_PEER for each lost replica.
+    """
+    rows = np.array([*new_ranks, NO_PEER], np.int32)[holders]
+    rows = np.pad(rows, ((0, 0), (0, replica_count)), constant_values=NO_PEER)
+    # The other holders share a lost owner's work.
+    reversed_chunks = np.flatnonzero(rows[:, 0] == NO_PEER)[1::2]
+    rows[reversed_chunks] = rows[reversed_chunks, ::-1]
+    priorities = np.array([*(not member.computes for member in members), 2])[rows]
+    order = np.argsort(priorities, axis=1, kind="stable")[:, :replica_count]
+    rows = np.take_along_axis(rows, order, axis=1)
+    domains = map_failure_domains({member.machine: member.zone for member in members})
+    indices = {domain: index for index, domain in enumerate(domains.values())}
+    row_domains = np.array([indices[domains[member.machine]] for member in members])[rows]
+    has_two_domains = ((row_domains != row_domains[:, :1]) & (rows != NO_PEER)).any(axis=1)
+    return rows if has_two_domains.all() else None
+
+
 def defer_moves(
     layout: Layout,
     target: Int32Array,

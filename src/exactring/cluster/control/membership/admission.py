@@ -72,8 +72,8 @@ class Admission:
             self._remove_joiners(current, removed)
             if self._running and self._running.is_finished:
                 self._finish_preparation(self._running)
-        elif may_start and (joiners or generation.has_deferred_moves):
-            joiners = stable if stable or generation.has_deferred_moves else joiners
+        elif may_start and (joiners or generation.are_moves_due):
+            joiners = stable if stable or generation.are_moves_due else joiners
             number = next(self._numbers)
             self._running = Preparation(self._context, generation, joiners, number, is_postponed)
             self._context.log(

@@ -14,6 +14,7 @@ from exactring.cluster.control.copies.archives import list_archive_schedules
 from exactring.cluster.control.copies.placement import (
     MIN_HOLDER_COUNT,
     defer_moves,
+    keep_holders,
     list_held_chunks,
     place_on_workers,
 )
@@ -33,9 +34,9 @@ from exactring.job.spec import Job
 from exactring.step.collective.routes import NO_PEER
 from exactring.storage.commit_record import Retention
 
-# The bytes, per second of the failure timeout, that a machine may send or receive before a
-# generation's first step. Larger moves of embedding chunks happen while the generation trains, at
-# the price of one more generation (journal/membership-changes.md).
+# The bytes, per second of the failure timeout, that a machine may send or receive before the first
+# step, if some chunk must move then. Larger moves of embedding chunks happen while the generation
+# trains, at the price of one more generation (journal/membership-changes.md).
 BLOCKING_BYTES_PER_TIMEOUT_S = 4_000_000
 
 
@@ -57,6 +58,7 @@ class Generation:
         self.detours: tuple[protocol.Detour, ...] = ()  # set before start, or by adopt
         self.plan: protocol.Plan | None = None  # set by start or adopt
         self.has_deferred_moves = False  # the holders are not yet those of a balanced placement
+        self.moves_due_at_s = context.now_s  # until then, a lost machine may take its chunks back
         self.is_training = False
         self.is_halting = False
         self._is_ending = False
@@ -80,9 +82,16 @@ class Generation:
         last_step: int,
         first_save: protocol.FirstSave,
         prepared_chunks: Mapping[Worker, list[int]],
+        previous: "Generation | None",
     ) -> None:
         """Send the plan. prepared_chunks has the chunks that workers have prepared to hold."""
-        holders = self._place_chunks(point, prepared_chunks)
+        holders = None
+        if previous and not prepared_chunks and point.step < last_step:
+            holders = self._keep_holders(point, previous)
+        if holders is None:
+            holders = self._place_chunks(point, prepared_chunks)
+            if first_save == "skipped" and not prepared_chunks:  # a saved chunk may have one copy
+                first_save = "background"
         self.held_chunks += list_held_chunks(holders, len(self.workers))
         self.uses_memory = any(point.in_memory)
         self.saves.checked_step = min(point.step, len(self._ledger.entries) - 1)
@@ -146,6 +155,10 @@ class Generation:
         return True
 
     @property
+    def are_moves_due(self) -> bool:
+        return self.has_deferred_moves and self._context.now_s >= self.moves_due_at_s
+
+    @property
     def retention(self) -> Retention | None:
         published = self._publisher.published
         return published.record.retention if published else None
@@ -177,6 +190,32 @@ class Generation:
         if saved := self.saves.announce_publication():
             self.save_count += 1
             self.is_complete = saved.is_last
+
+    def _keep_holders(self, point: RestorePoint, previous: "Generation") -> Int32Array | None:
+        """Return the holders of previous that still have their chunks, if they are enough."""
+        options, plan = self._context.run.options, previous.plan
+        if plan is None or options.replicas == "all":
+            return None
+        new_ranks = [self.ranks.get(worker, NO_PEER) for worker in previous.workers]
+        new_ranks = [
+            rank if point.in_memory[rank].issuperset(chunks) else NO_PEER
+            for rank, chunks in zip(new_ranks, previous.held_chunks, strict=True)
+        ]
+        machine_count = len({member.machine for member in self.members})
+        holders = keep_holders(
+            np.frombuffer(plan.holders, "<i4").reshape(-1, plan.replica_count),
+            new_ranks,
+            self.members,
+            options.count_replicas(machine_count, len(self.members)),
+        )
+        if holders is None:
+            return None
+        is_unchanged = new_ranks == list(range(len(self.workers)))
+        self.has_deferred_moves = previous.has_deferred_moves or not is_unchanged
+        self.moves_due_at_s += self._context.timeout_s
+        if previous.has_deferred_moves:
+            self.moves_due_at_s = previous.moves_due_at_s
+        return holders
 
     def _place_chunks(
         self, point: RestorePoint, prepared_chunks: Mapping[Worker, list[int]]

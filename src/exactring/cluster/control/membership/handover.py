@@ -231,7 +231,7 @@ class Handover:
 
     def _end_membership(self, generation: Generation, staying: list[Machine]) -> None:
         if self._has_chunks_to_move(generation):
-            generation.has_deferred_moves = True
+            generation.has_deferred_moves, generation.moves_due_at_s = True, self._context.now_s
             return
         # With --replicas all no chunk moves, but the machines that stay may still be joining.
         holder_count = sum(_is_member(machine, generation) for machine in staying)

@@ -71,6 +71,7 @@ class Recovery:
         self._admitted_workers: set[Worker] = set()  # among those of the newest generation
         self._recall_steps: dict[MachineId, int] = {}
         self._abandoned_save_count = 0
+        self._has_published_save = False  # since the last start that needed a save
         self._are_listings_outdated = False  # a generation may have changed the machines' disks
         self._may_adopt = publisher.latest is not None
         if publisher.latest is None and not context.run.expected_ledger:
@@ -218,7 +219,7 @@ class Recovery:
         if generation.is_training:
             self._admitted_workers = set(generation.workers)
         if generation.save_count:
-            self._abandoned_save_count = 0
+            self._abandoned_save_count, self._has_published_save = 0, True
         elif generation.is_training and (generation.saves.is_saving or _saves_at_start(generation)):
             self._abandoned_save_count += 1
         self._previous, self.generation, self.recovery_reason = generation, None, reason
@@ -446,7 +447,7 @@ class Recovery:
                 self.end_generation(SHUTDOWN_REASON)
         else:
             if generation.is_training and not self._roster.suspicion.suspects:
-                self._losses.report_losses()  # of suspects; those that fail together share the blame
+                self._losses.report_losses()  # suspects that are lost together share the blame
             self._prepare_successor(generation, workers)
         if self.is_complete or generation.is_halting:
             self._admission.cancel_preparation()
@@ -698,10 +699,11 @@ class Recovery:
         prepared_chunks = self._admission.take_prepared_chunks()
         if not point.count_memory_copies(self._context.layout.chunk_count):
             prepared_chunks = {}  # a prefetched chunk needs a holder for its last changes
-        first_save = self._choose_first_save(generation, point, last_step, bool(prepared_chunks))
         generation.detours = self._broken_links.plan_detours(generation.members)
-        generation.start(point, last_step, first_save, prepared_chunks)
+        first_save = self._choose_first_save(point, last_step)
+        generation.start(point, last_step, first_save, prepared_chunks, self._previous)
         self.generation, self.has_started, self._external = generation, True, point.external
+        self._has_published_save &= not _saves_at_start(generation)
         self._survey.trusts_memory = True
         self._timers.reset_missing_chunk_timeout()
         self._context.log(
@@ -711,23 +713,16 @@ class Recovery:
             source="memory" if generation.uses_memory else "disk" if point.step else "initial",
         )
 
-    def _choose_first_save(
-        self, generation: Generation, point: RestorePoint, last_step: int, is_prepared: bool
-    ) -> protocol.FirstSave:
-        """A prepared change loses no copy, so the saves can keep their schedule.
-
-        The previous generation must have saved: at least every second one then does.
-        """
+    def _choose_first_save(self, point: RestorePoint, last_step: int) -> protocol.FirstSave:
+        """The saves keep their schedule, as long as the generations reach a step that can save."""
         if self._abandoned_save_count >= MAX_ABANDONED_SAVES:
             return "blocking"
         previous, latest = self._previous, self._publisher.latest
-        is_prepared = is_prepared and not self._context.leaving_machines
-        if not (is_prepared and previous and previous.save_count and latest):
+        if not (previous and previous.is_training and latest and self._has_published_save):
             return "background"
         is_archive = self._context.archives.includes_step(point.step)
-        is_ordinary_step = latest.record.step <= point.step < last_step and not is_archive
-        has_all_members = all(worker in generation.ranks for worker in previous.workers)
-        return "skipped" if is_ordinary_step and has_all_members else "background"
+        is_ordinary_step = latest.record.head_step <= point.step < last_step and not is_archive
+        return "skipped" if is_ordinary_step else "background"
 
 
 def _saves_at_start(generation: Generation) -> bool:

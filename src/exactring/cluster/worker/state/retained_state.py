@@ -28,6 +28,7 @@ class RetainedTrainingState:
         self._failed_check_count = 0
         self.pending_generation: int | None = None
         self.slice_size = 0
+        self.step_durations_s: list[float] = []  # since the last save
         self.loaded_chunks: set[int] = set()
         self.entries: list[LedgerEntry] = []  # consecutive, up to the committed step
 
@@ -63,7 +64,7 @@ class RetainedTrainingState:
                 held_state.rollback()
             if start.memory_action == "discard":
                 self.loaded_chunks, self._step_generation = set(), -1
-                self.entries = [plan.entry] if plan.entry else []
+                self.entries, self.step_durations_s = [plan.entry] if plan.entry else [], []
             self.pending_generation = None
             self._set_chunks(sorted(self.loaded_chunks.union(chunks)))
             self._serving_generation, self._is_serving = start.generation, True

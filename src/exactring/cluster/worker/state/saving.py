@@ -37,6 +37,11 @@ class SaveFlags(enum.IntFlag):
     END = enum.auto()  # end the generation without a save
 
 
+def is_end_due(flags: SaveFlags) -> bool:
+    """The end of a generation would abandon its unpublished save."""
+    return SaveFlags.END in flags and SaveFlags.BUSY not in flags
+
+
 def is_save_due(flags: SaveFlags) -> bool:
     return SaveFlags.BUSY not in flags and (
         SaveFlags.OVERDUE in flags or SaveFlags.EARLY not in flags
@@ -67,6 +72,7 @@ class Saver:
         self._is_published.set()
         self.started_at_s = time.monotonic()  # of the last save
         self.published_started_at_s = 0.0  # of the last published save
+        self._inherited_at_s = self.started_at_s  # the same, before this generation
         self.published_step = 0
         self.report: Saved | None = None  # of the last save, without its hashes
         self._lock = threading.Lock()
@@ -74,7 +80,8 @@ class Saver:
 
     def continue_schedule(self, previous: "Saver") -> None:
         """Return the save flags that previous would have, until this generation's first save."""
-        self.started_at_s = previous.published_started_at_s or previous.started_at_s
+        self._inherited_at_s = previous.published_started_at_s or previous._inherited_at_s
+        self.started_at_s = self._inherited_at_s
         self._adaptive_interval_s = previous._adaptive_interval_s
         self._min_interval_s = previous._min_interval_s
 
