@@ -34,11 +34,12 @@ def test_plan_after_a_crash_waits_for_no_tick():
 
 @pytest.fixture
 def world_with_joiner():
-    """A cluster in which one machine has crashed, and has passed its probation again."""
+    """A cluster in which one machine has crashed, lost its replicas, and passed its probation."""
     world = create_large_world(MACHINE_COUNT, timeout_s=0.5, min_workers=90)
     run_until_event(world, "training_resumed")
     name = min(world.workers)
     kill_machines(world, [name])
+    run_until_event(world, "training_resumed")
     run_until_event(world, "training_resumed")
     world.is_ring_stalled = True  # so that the job does not finish
     world.start_workers(name)
@@ -56,7 +57,7 @@ def test_joiners_enter_with_the_change_of_the_next_crash(world_with_joiner):
     kill_machines(world, [max(world.workers)])
     run_until_event(world, "training_resumed")
     assert get_status(world).machine_count == MACHINE_COUNT
-    assert count_events(world, "generation_ended") == 2
+    assert count_events(world, "generation_ended") == 3
     run_until_event(world, "saved")
 
 
@@ -89,7 +90,7 @@ def test_joiner_that_misses_the_preparation_of_many_follows_them_but_a_later_one
     world.clock.run_until(60, lambda: count_events(world, "preparation_started") > count)
     world.add_machine()
     world.clock.run_until(
-        world.clock.now_s + 4, lambda: count_events(world, "training_resumed") == 4
+        world.clock.now_s + 4, lambda: count_events(world, "training_resumed") == 5
     )
     assert get_status(world).machine_count == MACHINE_COUNT + 21
     world.add_machine()

@@ -51,7 +51,7 @@ class Worker(SupervisedProcess):
         self.step = self.first_entry_step = self.pending_generation = None
         self.step_generation, self.chunks = -1, set()
         self.start = self.plan = self.reporter = self.ending_generation = None
-        self._relayed_start = self.plan_content = None
+        self._relayed_start = self.plan_content = self._standby = None
         self.is_loaded = self.is_saving = self.is_halting = self.is_leaving = False
         self.call_later(self.clock.draw_delay_s(), self._beat)
 
@@ -160,6 +160,10 @@ class Worker(SupervisedProcess):
                 steps = slice(max(first_step, self.first_entry_step), min(last_step, self.step) + 1)
                 connection.send(protocol.LedgerPage(self._world.get_ledger(self.plan.job)[steps]))
                 connection.send(protocol.EntriesSent(number))
+            case protocol.Start() if message.preparation_number is not None:
+                self._standby = decode_plan(message.plan), message.rank
+                number = message.preparation_number
+                connection.send(protocol.Prepared(generation=message.generation, number=number))
             case protocol.Start():
                 self._begin_generation(message, connection)
             case protocol.Adopt(_, step):
@@ -269,6 +273,16 @@ class Worker(SupervisedProcess):
     def _begin_generation(self, start, connection):
         previous_plan = self.plan
         self.start, self.plan = start, decode_plan(start.plan)
+        assert (
+            not previous_plan
+            or previous_plan.attempt != self.plan.attempt
+            or (previous_plan.run_id != self.plan.run_id)
+        ), "the frames of the previous attempt are not fenced"
+        if self._standby and self._standby[0].attempt == self.plan.attempt:
+            plan, rank = self._standby
+            assert (plan.members, plan.holders) == (self.plan.members, self.plan.holders)
+            assert rank == start.rank
+        self._standby = None
         self.reporter, self._has_published = Reporter(connection.send), False
         self.is_loaded = self.is_saving = self.is_halting = False
         if start.memory_action != "discard":
@@ -347,7 +361,8 @@ class Worker(SupervisedProcess):
 
     def report_stall(self):
         is_reporter = is_stall_reporter(self.start.rank, len(self.plan.members))
-        if is_reporter and self._connection and not self.is_paused:
+        has_trained = self.start.memory_action != "discard" or self.step > self.plan.step
+        if is_reporter and has_trained and self._connection and not self.is_paused:
             self._connection.send(protocol.Stalled(self.start.generation))
 
     def report_failure(self, cause, peer_rank=None, *silent_ranks):

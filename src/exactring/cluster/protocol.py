@@ -224,6 +224,7 @@ class Plan(Struct, frozen=True, kw_only=True):
     dataset_path: str | None
     warm_start_path: str | None
     row_maps: tuple[RowMap, ...] = ()  # as in JobPaths; only at step 0
+    attempt: Natural = 0  # unique among the run's plans; every link and frame carries it
     members: list[Member]
     holders: bytes  # little-endian int32 ranks, (chunk count, replica count), owner first
     replica_count: int
@@ -251,6 +252,9 @@ class Start(Message, frozen=True):
     # No record will ever name an existing save of a later step. None if the leader is not sure.
     last_recorded_step: Natural | None = None
     retention: Retention | None = None  # of the published record
+    # If it is set, generation trains on. The worker only opens the links of plan, for a later
+    # Start with the same attempt, and answers with Prepared.
+    preparation_number: Natural | None = None
 
 
 class RelayedStart(Message, frozen=True):

@@ -29,6 +29,7 @@ class Context:
     stable_full_at_s: dict[str, float] = field(default_factory=dict)
     failure: Failure | None = None  # ends this term's work; a restart may try again
     relayed_plan: PlanContent | None = None  # the last one, for workers whose source fails
+    attempt_count: int = 0
     failed_check_count: int = 0  # these two go into each plan
     recomputed_steps: set[int] = field(default_factory=set)
     is_pass_due: bool = False  # training is stopped until the next pass, so no tick is awaited
@@ -52,6 +53,10 @@ class Context:
     @cached_property
     def external_checkpoints(self) -> ExternalCheckpoints:
         return ExternalCheckpoints(self.run)
+
+    def allocate_attempt(self) -> int:
+        self.attempt_count += 1
+        return (self.epoch << 32) + self.attempt_count - 1
 
     def send(self, connection_id: int, message: CoordinatorMessage) -> None:
         self.actions.append(Send(connection_id, message))

@@ -18,6 +18,11 @@ from exactring.cluster.protocol import (
 from exactring.cluster.worker.cancellation import Cancellation, CancelledError
 from exactring.cluster.worker.checked_records import CheckedRecords
 from exactring.cluster.worker.engine import Engine, get_dataset
+from exactring.cluster.worker.executor_setup import (
+    StandbyExecutor,
+    build_ring_plan,
+    create_executor,
+)
 from exactring.cluster.worker.leader.reporter import Reporter
 from exactring.cluster.worker.pages.page_exchange import Peers
 from exactring.cluster.worker.pages.page_prefetch import PagePrefetcher
@@ -35,10 +40,9 @@ from exactring.errors import CorruptionError, ExactringError, MismatchError, Ove
 from exactring.job.hashes import hash_job
 from exactring.job.layout import Layout
 from exactring.object_store.transient_errors import is_transient_error
-from exactring.step.collective.plan import RingMember, RingPlan
+from exactring.step.collective.plan import RingPlan
 from exactring.step.executor import StepExecutor
 from exactring.step.pipeline import SliceSource
-from exactring.step.recomputation import add_checking_holders
 from exactring.storage.commit_record import Failure
 from exactring.system import failpoints, tracing
 from exactring.transport.endpoint import Endpoint
@@ -66,8 +70,15 @@ class WorkerGeneration:
         )
         self.extra_flags = SaveFlags(0)
         self.has_ended = False
+        self.standby: StandbyExecutor | None = None  # of plan.attempt; set before run
         self.executor: StepExecutor | None = None  # while it exists
         self.step_loop: StepLoop | None = None
+
+    @property
+    def has_trained(self) -> bool:
+        """This worker has finished a step, in this generation or in the one that it continues."""
+        loop = self.step_loop
+        return self._start.memory_action != "discard" or bool(loop and loop.recent_step_s)
 
     def describe(self) -> RunningGeneration | None:
         """Return what a new leader needs to take this generation over, if it can."""
@@ -106,6 +117,8 @@ class WorkerGeneration:
             self._report_failure(error)
         finally:
             self._prefetch.close()
+            if self.standby:
+                self.standby.close()
             self.executor = self.step_loop = None
             self.has_ended = True
 
@@ -119,7 +132,7 @@ class WorkerGeneration:
         if hash_job(plan.job) != plan.job_hash:
             raise CorruptionError(f"the job of the plan does not have the hash {plan.job_hash}")
         trace = functools.partial(tracing.trace_block, generation=self.number)
-        ring_plan = self._build_ring_plan()
+        ring_plan = build_ring_plan(plan)
         self._install_detours()
         with trace("delete saves"), resources.watchdog.watch_operation():
             resources.history.begin_generation(
@@ -135,16 +148,11 @@ class WorkerGeneration:
         if isinstance(engine.source, PagePrefetcher):
             peers = Peers(plan.members, start.rank, resources.tls, self.cancellation)
             engine.source.begin_generation(peers)
-        self.executor = executor = StepExecutor(
-            endpoint,
-            ring_plan,
-            start.rank,
-            layout,
-            engine.weights,
-            engine.trainer,
-            held_state,
-            resources.pool,
-        )
+        with trace("create executor"):
+            connected_executor = self.standby.take_executor() if self.standby else None
+            self.executor = executor = connected_executor or create_executor(
+                endpoint, ring_plan, start.rank, engine, (layout, held_state)
+            )
         self.cancellation.add_callback(executor.abort)
         self.step_loop = loop = StepLoop(
             resources,
@@ -153,7 +161,7 @@ class WorkerGeneration:
             layout=layout,
             held_state=held_state,
             retained_state=retained_state,
-            source=self._choose_source(engine, ring_plan),
+            source=self._choose_source(engine, executor.context.plan),
             executor=executor,
             saver=self.saver,
             send=self._reporter.send,
@@ -163,7 +171,10 @@ class WorkerGeneration:
             failpoints.hit("recovery.connect")
             # Each dial and each fetch has its own timeout.
             with trace("connect"), resources.watchdog.declare_wait("peers"):
-                executor.connect()
+                if connected_executor is None:
+                    executor.connect()
+                elif executor.context.held_state is not held_state:
+                    raise RingAborted(f"the state was dropped after attempt {plan.attempt} began")
             loader = ChunkLoader(resources, start, plan, self.cancellation)
             with trace("load"), resources.watchdog.declare_wait("peers"):
                 loader.load_chunks(layout, held_state, retained_state.loaded_chunks, self._prefetch)
@@ -199,25 +210,6 @@ class WorkerGeneration:
                 elif own_machine in detour.machines and member.machine != own_machine:
                     relays[member.host, member.port] = relay.host, relay.port
         RELAY_TABLE.set_routes(relays, targets)
-
-    def _build_ring_plan(self) -> RingPlan:
-        plan = self.plan
-        members = tuple(
-            RingMember(m.machine, m.host, m.port, m.thread_count, m.computes) for m in plan.members
-        )
-        recomputed_steps = frozenset(step for step in plan.recomputed_steps if step > plan.step)
-        if plan.recompute_fraction or recomputed_steps:
-            members = add_checking_holders(members)
-        return RingPlan(
-            run_key=f"{plan.run_id}:{plan.job_hash}",
-            generation=self.number,
-            members=members,
-            holders=np.frombuffer(plan.holders, "<i4").reshape(-1, plan.replica_count).copy(),
-            collective=plan.collective,
-            link_timeout_s=plan.failure_timeout_s,
-            recompute_fraction=plan.recompute_fraction,
-            recomputed_steps=recomputed_steps,
-        )
 
     def _report_failure(self, error: Exception) -> None:
         cause: FailureCause

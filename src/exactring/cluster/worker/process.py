@@ -258,6 +258,8 @@ class _WorkerProcess:
             case protocol.Survey(number):
                 self._link_reports.surveyed_number = number
                 self._training.survey(number, send)
+            case protocol.Start() if message.preparation_number is not None:
+                self._training.connect_standby(message, send)
             case protocol.Start():
                 self._start_generation(message, send)
             case protocol.Prepare():

@@ -1,6 +1,7 @@
 """The training thread, which runs one generation after another, and the chunk service."""
 
 from contextlib import suppress
+from functools import partial
 
 from exactring.cluster import protocol
 from exactring.cluster.machine.handover.receiver import CopyReceiver
@@ -22,6 +23,7 @@ from exactring.cluster.network.chunk_transfer import (
 from exactring.cluster.network.handover_messages import HandoverRequest, PeerNotice
 from exactring.cluster.worker.checked_records import serve_records
 from exactring.cluster.worker.engine import Engine, create_engine, reopen_records
+from exactring.cluster.worker.executor_setup import StandbyExecutor
 from exactring.cluster.worker.generation import WorkerGeneration
 from exactring.cluster.worker.leader.job_end import JobEndExchange
 from exactring.cluster.worker.leader.plan_relay import PlanRelay
@@ -49,6 +51,8 @@ class TrainingThread:
         self._thread = SerialThread("training")
         self._prefetch_thread = SerialThread("prefetch")
         self._preparation: WorkerPreparation | None = None
+        self._standby_thread = SerialThread("standby")
+        self._standby: StandbyExecutor | None = None
         self._retained_state = RetainedTrainingState()
         self._engine: Engine | None = None
         self._failed_check_count = 0  # as of the engine's creation
@@ -112,16 +116,29 @@ class TrainingThread:
             self._cancel_generation()
             self._thread.submit(run_probation)
 
+    def connect_standby(self, start: protocol.Start, send: Send) -> None:
+        """Without an engine and a state, this worker has already reported a failure."""
+        self._close_standby()
+        if (engine := self._engine) and (state := self._retained_state.get_state()):
+            self._standby = standby = StandbyExecutor(start)
+            self._standby_thread.submit(
+                partial(standby.connect, self.endpoint, engine, state, send)
+            )
+
     def cancel_preparation(self) -> None:
         if self._preparation:
             self._preparation.prefetch.close()
         self._preparation = None
+        self._close_standby()
 
     def start(self, start: protocol.Start, send: Send) -> WorkerGeneration:
         self._cancel_generation()
         self._resources.watchdog.count_progress()
         prefetch = self._preparation.prefetch if self._preparation else None
         generation = WorkerGeneration(self._resources, start, send, prefetch)
+        if self._standby and self._standby.plan.attempt == generation.plan.attempt:
+            generation.standby, self._standby = self._standby, None
+        self._close_standby()
         if self.generation and start.memory_action != "discard":
             generation.saver.continue_schedule(self.generation.saver)
         self.generation, self._preparation = generation, None
@@ -135,6 +152,11 @@ class TrainingThread:
         for page in protocol.split_pages(entries):
             send(page)
         send(protocol.EntriesSent(request.generation))
+
+    def _close_standby(self) -> None:
+        if self._standby:
+            self._standby.close()
+        self._standby = None
 
     def _cancel_generation(self) -> None:
         if self.generation:

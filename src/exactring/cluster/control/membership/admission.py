@@ -8,7 +8,7 @@ from exactring.cluster import protocol
 from exactring.cluster.control.context import Context
 from exactring.cluster.control.health.findings import Finding
 from exactring.cluster.control.health.losses import EARLY_LOSS_WEIGHT
-from exactring.cluster.control.membership.generation import Generation
+from exactring.cluster.control.membership.generation import Generation, Successor
 from exactring.cluster.control.membership.preparation import Preparation
 from exactring.cluster.control.roster import Roster, Worker, is_copying_ledger
 
@@ -71,7 +71,7 @@ class Admission:
             self._report_losses(removed)
             self._remove_joiners(current, removed)
             if self._running and self._running.is_finished:
-                self._finish_preparation(self._running)
+                self._finish_phase(self._running, is_urgent)
         elif may_start and (joiners or generation.are_moves_due):
             joiners = stable if stable or generation.are_moves_due else joiners
             number = next(self._numbers)
@@ -100,10 +100,9 @@ class Admission:
     def list_admitted_joiners(self) -> list[Worker]:
         return self._passed.joiners if self._passed else []
 
-    def take_prepared_chunks(self) -> dict[Worker, list[int]]:
-        """Return the chunks that each worker has prepared to hold in the next generation."""
+    def take_successor(self) -> Successor | None:
         passed, self._passed = self._passed, None
-        return passed.held_chunks if passed and not passed.is_postponed else {}
+        return passed.describe_successor() if passed and not passed.is_postponed else None
 
     def _has_ledger(self, joiner: Worker) -> bool:
         """Copying a long ledger would slow the joiner's first steps, and so all others'."""
@@ -136,7 +135,16 @@ class Admission:
             if not preparation.joiners:
                 self.cancel_preparation()
 
-    def _finish_preparation(self, preparation: Preparation) -> None:
+    def _finish_phase(self, preparation: Preparation, is_urgent: bool) -> None:
+        if not preparation.is_connecting:
+            self._finish_probation(preparation)
+            if self._running and not is_urgent:
+                preparation.request_links(next(self._numbers))
+        if self._running and preparation.is_finished:
+            self._running, self._passed = None, preparation
+            self._context.log("preparation_finished", joiner_count=len(preparation.joiners))
+
+    def _finish_probation(self, preparation: Preparation) -> None:
         failed = set()
         for joiner in preparation.joiners:
             if problem := preparation.find_probation_problem(joiner):
@@ -145,6 +153,3 @@ class Admission:
                 self._roster.report_finding(Finding(joiner.hello.machine, "unusable", reason))
         self._unstable_machines -= {joiner.hello.machine.name for joiner in preparation.joiners}
         self._remove_joiners(preparation, failed)
-        if self._running:
-            self._running, self._passed = None, preparation
-            self._context.log("preparation_finished", joiner_count=len(preparation.joiners))

@@ -1,6 +1,7 @@
 """One running generation: its plan, its start and its adoption by a new leader."""
 
 from collections.abc import Callable, Mapping
+from typing import NamedTuple
 
 import msgspec
 import numpy as np
@@ -40,6 +41,14 @@ from exactring.storage.commit_record import Retention
 BLOCKING_BYTES_PER_TIMEOUT_S = 4_000_000
 
 
+class Successor(NamedTuple):
+    """What the workers have prepared for the next generation."""
+
+    held_chunks: Mapping[Worker, list[int]]  # in rank order
+    plan: protocol.Plan | None  # with these holders, unless some joiners have failed
+    has_links: bool  # those of plan.attempt are open
+
+
 class Generation:
     def __init__(
         self,
@@ -59,6 +68,7 @@ class Generation:
         self.plan: protocol.Plan | None = None  # set by start or adopt
         self.has_deferred_moves = False  # the holders are not yet those of a balanced placement
         self.moves_due_at_s = context.now_s  # until then, a lost machine may take its chunks back
+        self.departing_workers: set[Worker] = set()  # they are not in the prepared successor
         self.is_training = False
         self.is_halting = False
         self._is_ending = False
@@ -81,21 +91,29 @@ class Generation:
         point: RestorePoint,
         last_step: int,
         first_save: protocol.FirstSave,
-        prepared_chunks: Mapping[Worker, list[int]],
+        successor: Successor | None,
         previous: "Generation | None",
     ) -> None:
-        """Send the plan. prepared_chunks has the chunks that workers have prepared to hold."""
-        holders = None
-        if previous and not prepared_chunks and point.step < last_step:
+        """Send the plan. successor is what the workers have prepared during previous."""
+        prepared_chunks = successor.held_chunks if successor else {}
+        prepared = successor.plan if successor and list(prepared_chunks) == self.workers else None
+        holders = _decode_holders(prepared) if prepared else None
+        if previous and not successor and point.step < last_step:
             holders = self._keep_holders(point, previous)
         if holders is None:
             holders = self._place_chunks(point, prepared_chunks)
-            if first_save == "skipped" and not prepared_chunks:  # a saved chunk may have one copy
+            if first_save == "skipped":  # some chunk of the saved step may have only one copy
                 first_save = "background"
         self.held_chunks += list_held_chunks(holders, len(self.workers))
         self.uses_memory = any(point.in_memory)
         self.saves.checked_step = min(point.step, len(self._ledger.entries) - 1)
         self.plan = self._build_plan(point.step, last_step, first_save, holders, point.slice_sizes)
+        connected = prepared if successor and successor.has_links else None
+        if connected and _get_failure_fields(connected) == _get_failure_fields(self.plan):
+            attempt = connected.attempt
+        else:
+            attempt = self._context.allocate_attempt()
+        self.plan = msgspec.structs.replace(self.plan, attempt=attempt)
         plan = protocol.encode_message(self.plan)
         self._publisher.check_job()
         self._publisher.check_record()
@@ -145,7 +163,8 @@ class Generation:
             NO_PEER <= holders.min() <= holders.max() < len(self.members)
             and holders[:, :MIN_HOLDER_COUNT].min() >= 0
         )
-        if not are_ranks_valid or plan != msgspec.structs.replace(expected, entry=plan.entry):
+        expected = msgspec.structs.replace(expected, entry=plan.entry, attempt=plan.attempt)
+        if not are_ranks_valid or plan != expected:
             return False
         self.held_chunks += list_held_chunks(holders, len(self.workers))
         self.plan, self.has_deferred_moves = plan, NO_PEER in holders
@@ -203,7 +222,7 @@ class Generation:
         ]
         machine_count = len({member.machine for member in self.members})
         holders = keep_holders(
-            np.frombuffer(plan.holders, "<i4").reshape(-1, plan.replica_count),
+            _decode_holders(plan),
             new_ranks,
             self.members,
             options.count_replicas(machine_count, len(self.members)),
@@ -284,6 +303,15 @@ class Generation:
     def _broadcast(self, message: protocol.CoordinatorMessage) -> None:
         for worker in self.workers:
             self._context.send(worker.connection_id, message)
+
+
+def _decode_holders(plan: protocol.Plan) -> Int32Array:
+    return np.frombuffer(plan.holders, "<i4").reshape(-1, plan.replica_count)
+
+
+def _get_failure_fields(plan: protocol.Plan) -> tuple[object, ...]:
+    """Return the fields that a failure changes, and that an executor depends on."""
+    return plan.detours, plan.recomputed_steps, plan.failed_check_count
 
 
 def compute_link_timeout_s(context: Context, members: list[Member]) -> float:

@@ -1,6 +1,6 @@
 """Planned leaves: a machine hands over its vote, its chunks and its checkpoints before it exits.
 
-It stays a member until its chunks have moved, so it can serve them from memory
+It stays a member until other machines have prefetched its chunks
 (journal/handover.md). It confirms the copies of its disk itself, with handover/sender.py.
 """
 
@@ -52,6 +52,7 @@ class Handover:
         self._noticed_at_s = self._notices_due_at_s = state.context.now_s
         self._is_training = False  # or it was, at this coordinator's SIGTERM or in these leaves
         self._ending: tuple[Generation, list[Machine]] | None = None  # its end detaches them
+        self._checked: tuple[Generation, list[Machine]] | None = None  # by _end_membership
 
     @property
     def has_receivers(self) -> bool:
@@ -103,7 +104,7 @@ class Handover:
         self._leaves = leaves
         self._peer_lists.send_changes()
         if not leaves:
-            context.leaving_machines, self._ending = frozenset(), None
+            self._cancel_handover()
         if not self._state.is_handing_over:
             was_training = self._is_training and bool(leaves)
             self._is_training = was_training or self._get_generation() is not None
@@ -139,7 +140,7 @@ class Handover:
         Only an ended job releases them, unless machines that it has lost may still reconnect.
         """
         state, context, roster = self._state, self._context, self._roster
-        context.leaving_machines, self._ending = frozenset(), None
+        self._cancel_handover()
         roster.set_detached(self._leaves, False)
         is_complete = state.recovery is not None and state.recovery.is_complete
         has_ended = is_complete or describe_state(state)[0] in FINAL_STATES
@@ -155,7 +156,8 @@ class Handover:
     def _advance_leaves(self, staying: list[Machine]) -> None:
         publisher, generation = self._state.publisher, self._get_generation()
         if self._ending and self._ending[0] is not generation:
-            self._detach_machines([m for m in self._ending[1] if m in self._leaves])
+            if self._count_staying_holders(self._ending[0]):
+                self._detach_machines([m for m in self._ending[1] if m in self._leaves])
             self._ending = None
         self._request_confirmations(staying)
         if publisher and publisher.published:
@@ -230,24 +232,28 @@ class Handover:
         return (is_paused or has_failed) and remaining_count < count_write_quorum(len(voters))
 
     def _end_membership(self, generation: Generation, staying: list[Machine]) -> None:
-        if self._has_chunks_to_move(generation):
-            generation.has_deferred_moves, generation.moves_due_at_s = True, self._context.now_s
-            return
-        # With --replicas all no chunk moves, but the machines that stay may still be joining.
-        holder_count = sum(_is_member(machine, generation) for machine in staying)
-        if holder_count < MIN_HOLDER_COUNT:
-            return
+        """Leave in one switch, or in two if the successor needs the leaving machines' memory."""
+        context = self._context
         members = [machine for machine in self._leaves if _is_member(machine, generation)]
-        if generation.is_training:
+        if self._checked != (generation, members):
+            self._checked = generation, members
+            generation.departing_workers, self._ending = set(), None
+            if members and self._count_staying_holders(generation) >= MIN_HOLDER_COUNT:
+                generation.departing_workers = {w for m in members for w in m.workers.values()}
+                self._ending = generation, members
+            # With --replicas all no chunk moves, but the machines that stay may still be joining.
+            if self._ending or (members and context.run.options.replicas != "all"):
+                generation.has_deferred_moves, generation.moves_due_at_s = True, context.now_s
+                assert self._state.recovery is not None
+                self._state.recovery.cancel_preparation()
+        holder_count = sum(_is_member(machine, generation) for machine in staying)
+        is_independent = holder_count >= MIN_HOLDER_COUNT and (self._ending or not members)
+        if generation.is_training and is_independent:
             self._detach_machines([machine for machine in self._leaves if machine not in members])
-        if members and generation.save_count and not generation.saves.is_saving:
-            self._ending = generation, members
-            generation.request_end()
 
-    def _has_chunks_to_move(self, generation: Generation) -> bool:
-        pairs = zip(generation.members, generation.held_chunks, strict=True)
-        return self._context.run.options.replicas != "all" and any(
-            chunks and member.machine in self._context.leaving_machines for member, chunks in pairs
+    def _count_staying_holders(self, generation: Generation) -> int:
+        return generation.count_fewest_holders(
+            lambda worker: self._roster.is_responsive(worker) and not worker.is_leaving
         )
 
     def _detach_machines(self, machines: list[Machine]) -> None:
@@ -283,7 +289,13 @@ class Handover:
         """This leader has nothing more to do. Their supervisors confirm the copies without it."""
         for worker in sorted(self._workers, key=lambda worker: worker.connection_id):
             self._context.send(worker.connection_id, protocol.Release(is_handed_over=False))
-        self._workers, self._ending, self._context.leaving_machines = set(), None, frozenset()
+        self._workers = set()
+        self._cancel_handover()
+
+    def _cancel_handover(self) -> None:
+        if self._ending:
+            self._ending[0].departing_workers = set()
+        self._context.leaving_machines, self._ending, self._checked = frozenset(), None, None
 
 
 def _is_member(machine: Machine, generation: Generation | None) -> bool:

@@ -1,6 +1,7 @@
 """The work for the next generation that happens while the current one trains.
 
 Joiners pass their probation, and every worker prefetches the embedding chunks that it will gain.
+Then all workers create their next executors, and open their links.
 """
 
 import bisect
@@ -14,9 +15,11 @@ from exactring.cluster.control.context import Context
 from exactring.cluster.control.copies.placement import list_held_chunks, place_on_workers
 from exactring.cluster.control.membership.generation import (
     Generation,
+    Successor,
     compute_link_timeout_s,
     describe_members,
 )
+from exactring.cluster.control.membership.plan_tree import send_starts
 from exactring.cluster.control.membership.restore import FetchPlanner, Source
 from exactring.cluster.control.roster import Worker
 from exactring.job.layout import CHUNK_VALUE_COUNT, STATE_BYTES_PER_VALUE
@@ -24,6 +27,7 @@ from exactring.job.layout import CHUNK_VALUE_COUNT, STATE_BYTES_PER_VALUE
 # A preparation may take this many failure timeouts, plus the time of its largest transfer.
 BASE_TIMEOUT_FACTOR = 12
 MIN_PREFETCH_BYTES_PER_S = 2_000_000
+CONNECT_TIMEOUT_FACTOR = 2  # link timeouts, after which the next generation opens its own links
 
 
 class Preparation:
@@ -41,7 +45,8 @@ class Preparation:
         """
         self._context, self._generation, self._number = context, generation, number
         self.joiners, self.is_postponed = joiners, is_postponed
-        workers = sorted([*generation.workers, *joiners], key=_get_sort_key)
+        staying = [w for w in generation.workers if w not in generation.departing_workers]
+        workers = sorted([*staying, *joiners], key=_get_sort_key)
         current_chunks = dict(zip(generation.workers, generation.held_chunks, strict=True))
         in_memory = [frozenset(current_chunks.get(worker, ())) for worker in workers]
         members = describe_members(workers)
@@ -50,7 +55,17 @@ class Preparation:
         )
         # Those of the next generation, for each of its workers.
         self.held_chunks = dict(zip(workers, list_held_chunks(holders, len(workers)), strict=True))
-        self._probed_members = _choose_probed_members(generation.workers, joiners)
+        assert generation.plan is not None, f"generation {generation.number} has not started"
+        # None once a joiner is removed. Its attempt is that of generation until links are opened.
+        self._plan: protocol.Plan | None = replace(
+            generation.plan,
+            members=members,
+            holders=holders.astype("<i4").tobytes(),
+            replica_count=holders.shape[1],
+            slice_sizes=[],
+        )
+        self.is_connecting = False  # the probation and the first rounds of the prefetch are over
+        self._probed_members = _choose_probed_members(staying, joiners)
         self._reports: dict[Worker, protocol.Prepared] = {}
         self._pending: set[Worker] = set()
         self._started_at_s = context.now_s
@@ -68,6 +83,27 @@ class Preparation:
         if report.number == self._number and worker in self._pending:
             self._reports[worker] = report
             self._pending.remove(worker)
+
+    def request_links(self, number: int) -> None:
+        """Start the second phase, unless a relay would need the routes of two plans at once."""
+        context, workers = self._context, list(self.held_chunks)
+        if self._plan is None or self._plan.detours or self.is_postponed:
+            return
+        self._plan = replace(self._plan, attempt=context.allocate_attempt())
+        self._number, self.is_connecting, self._pending = number, True, set(workers)
+        self._started_at_s = context.now_s
+        self._timeout_s = CONNECT_TIMEOUT_FACTOR * self._plan.failure_timeout_s
+        plan = protocol.encode_message(self._plan)
+        starts = [
+            protocol.Start(self._generation.number, plan, rank, "keep", [], None, None, number)
+            for rank in range(len(workers))
+        ]
+        send_starts(context, workers, starts)
+
+    def describe_successor(self) -> Successor:
+        problems = (report.problem for report in self._reports.values())
+        has_links = self.is_connecting and not (self._pending or any(problems))
+        return Successor(self.held_chunks, self._plan, has_links)
 
     def find_probation_problem(self, joiner: Worker) -> str | None:
         """Return why joiner is not admitted. Call it once is_finished.
@@ -96,6 +132,7 @@ class Preparation:
 
     def remove_joiners(self, joiners: Collection[Worker]) -> None:
         self.joiners = [joiner for joiner in self.joiners if joiner not in joiners]
+        self._plan = None
         for joiner in sorted(joiners, key=_get_sort_key):
             self._context.send(joiner.connection_id, protocol.CancelPreparation())
             self._pending.discard(joiner)
@@ -114,7 +151,9 @@ class Preparation:
         assert generation.plan is not None, f"generation {generation.number} has not started"
         plan = replace(generation.plan, members=[], holders=b"", slice_sizes=[])
         for worker, chunks in zip(generation.workers, generation.held_chunks, strict=True):
-            planner.add_source(Source("memory", _get_machine_name(worker), worker.address), chunks)
+            if worker not in generation.departing_workers:  # they would miss the last round
+                source = Source("memory", _get_machine_name(worker), worker.address)
+                planner.add_source(source, chunks)
         probed_addresses: dict[Worker, list[tuple[str, int]]] = {}
         for joiner, members in self._probed_members.items():
             probed_addresses[joiner] = [member.address for member in members]

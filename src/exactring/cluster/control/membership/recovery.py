@@ -328,8 +328,7 @@ class Recovery:
         elif isinstance(message, protocol.EntriesSent):
             generation.receive_entries(worker)
         elif isinstance(message, protocol.Stalled):
-            if generation.is_training or generation.uses_memory:
-                self._ping_workers(generation.workers)
+            self._ping_workers(generation.workers)
         elif isinstance(message, protocol.GenerationEnded):
             self._end_prepared_generation()
         elif isinstance(message, protocol.FirstStepCompleted):
@@ -696,12 +695,12 @@ class Recovery:
         last_step = self._get_stop_step() if self.is_stop_requested else self._get_last_step()
         last_step = max(point.step, last_step)
         self._admitted_workers = set(self._list_admitted_workers(workers))
-        prepared_chunks = self._admission.take_prepared_chunks()
+        successor = self._admission.take_successor()
         if not point.count_memory_copies(self._context.layout.chunk_count):
-            prepared_chunks = {}  # a prefetched chunk needs a holder for its last changes
+            successor = None  # a prefetched chunk needs a holder for its last changes
         generation.detours = self._broken_links.plan_detours(generation.members)
         first_save = self._choose_first_save(point, last_step)
-        generation.start(point, last_step, first_save, prepared_chunks, self._previous)
+        generation.start(point, last_step, first_save, successor, self._previous)
         self.generation, self.has_started, self._external = generation, True, point.external
         self._has_published_save &= not _saves_at_start(generation)
         self._survey.trusts_memory = True

@@ -44,7 +44,7 @@ class WorkerPreparation:
 
     def run_prefetch(self) -> None:
         """Probe the peers, then prefetch until the next generation. It never raises."""
-        request, layout = self._request, self._retained_state.get_layout()
+        request, state = self._request, self._retained_state.get_state()
         if self.prefetch.cancellation.is_cancelled:
             return
         try:
@@ -57,10 +57,10 @@ class WorkerPreparation:
                 failpoints.hit("prefetch.before_report")
                 self._send(report)
 
-            if layout is None:
+            if state is None:
                 report_convergence()
             else:
-                self.prefetch.run_rounds(layout, request.fetches, report_convergence)
+                self.prefetch.run_rounds(state[0], request.fetches, report_convergence)
         except (MemoryError, RuntimeError, OSError) as error:  # RuntimeError: no thread can start
             self.prefetch.close()
             self._report_problem(f"prefetch: {error!r}")

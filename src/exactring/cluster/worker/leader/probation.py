@@ -48,7 +48,7 @@ def run_probation(
     with _name_check("file descriptors"):
         _check_descriptors(probation.member_count)
     with _name_check("memory"):
-        layout = retained_state.reserve_chunks(job, probation.chunk_indices)
+        layout = retained_state.reserve_chunks(probation.plan, probation.chunk_indices)
     state_bytes = STATE_BYTES_PER_VALUE * int(
         layout.chunk_value_counts[probation.chunk_indices].sum()
     )

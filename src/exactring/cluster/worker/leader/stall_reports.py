@@ -17,14 +17,17 @@ def is_stall_reporter(rank: int, member_count: int) -> bool:
 
 
 async def report_stalls(resources: Resources, generation: WorkerGeneration, send: Send) -> None:
-    """Send Stalled while a step is longer than the recent ones, and no task of it finishes."""
+    """Send Stalled while a step is longer than the recent ones, and no task of it finishes.
+
+    Before a worker's first step, loading the state and the kernels stalls every worker.
+    """
     previous_counts, progressed_at_s = (0, 0), time.monotonic()
     while not (generation.has_ended or generation.cancellation.is_cancelled):
         await asyncio.sleep(_POLL_INTERVAL_S)
         executor, loop, now_s = generation.executor, generation.step_loop, time.monotonic()
         counts = resources.watchdog.progress_count, executor.finished_task_count if executor else 0
         is_overdue = loop is None or now_s > loop.step_started_at_s + loop.recent_step_s
-        if counts != previous_counts:
+        if counts != previous_counts or not generation.has_trained:
             previous_counts, progressed_at_s = counts, now_s
         elif is_overdue and now_s - progressed_at_s >= STALL_DELAY_S:
             progressed_at_s = now_s

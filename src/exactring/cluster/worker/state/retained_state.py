@@ -16,7 +16,7 @@ from exactring.system import failpoints
 
 
 class RetainedTrainingState:
-    """The training thread owns it. Others call only export_chunks, list_entries, get_layout."""
+    """The training thread owns it. Others call only export_chunks, list_entries, get_state."""
 
     def __init__(self) -> None:
         self._condition = threading.Condition()
@@ -56,7 +56,7 @@ class RetainedTrainingState:
             if has_failed_check and start.memory_action == "discard":
                 self.drop_state()  # the wrong bit may be in its tables, which loading keeps
             self._failed_check_count = plan.failed_check_count
-            layout, held_state = self._get_state(plan.job)
+            layout, held_state = self._ensure_state(plan.job)
             if start.memory_action == "commit":
                 assert plan.entry is not None and self.pending_generation is not None
                 self.commit_step(plan.entry, self.pending_generation)
@@ -71,11 +71,12 @@ class RetainedTrainingState:
             self._condition.notify_all()
         return layout, held_state
 
-    def reserve_chunks(self, job: Job, chunks: list[int]) -> Layout:
+    def reserve_chunks(self, plan: Plan, chunks: list[int]) -> Layout:
         """Drop the state, and take the memory for chunks, so that loading them needs no more."""
         with self._condition:
             self.drop_state()
-            layout, held_state = self._get_state(job)
+            self._failed_check_count = plan.failed_check_count
+            layout, held_state = self._ensure_state(plan.job)
             self._set_chunks(chunks)
         for chunk in chunks:  # a page is allocated by its first write
             held_state.load_chunk(chunk, held_state.export_chunk(chunk))
@@ -86,9 +87,8 @@ class RetainedTrainingState:
             self._state, self.entries, self.loaded_chunks = None, [], set()
             self._is_serving, self._step_generation, self.pending_generation = False, -1, None
 
-    def get_layout(self) -> Layout | None:
-        state = self._state
-        return state[0] if state else None
+    def get_state(self) -> tuple[Layout, HeldState] | None:
+        return self._state
 
     def release_chunks(self, kept_chunks: list[int]) -> None:
         """Stop serving and drop the other chunks, once every worker has its own."""
@@ -136,7 +136,7 @@ class RetainedTrainingState:
             self.drop_state()  # it is half changed, and must not be reported or served
             raise
 
-    def _get_state(self, job: Job) -> tuple[Layout, HeldState]:
+    def _ensure_state(self, job: Job) -> tuple[Layout, HeldState]:
         job_hash = hash_job(job)
         if self._state is None or job_hash != self._job_hash:
             self.drop_state()  # before allocating
