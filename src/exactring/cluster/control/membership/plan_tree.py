@@ -27,8 +27,12 @@ def send_starts(
     content = zlib.compress(starts[0].plan, 1)
     plan_hash = hashlib.sha256(content).digest()
     context.relayed_plan = protocol.PlanContent(content)
+    source_count = FAN_OUT
     for index, (worker, start) in enumerate(zip(workers, starts, strict=True)):
-        source = workers[index // FAN_OUT - 1].address if index >= FAN_OUT else None
+        if index == source_count * (1 + FAN_OUT):
+            source_count = index
+        # Each level shares the next one evenly, because a request costs its source a handshake.
+        source = workers[index % source_count].address if index >= FAN_OUT else None
         relayed = protocol.RelayedStart(replace(start, plan=b""), plan_hash, source)
         context.send(worker.connection_id, relayed)
         if source is None:

@@ -729,7 +729,7 @@ def _saves_at_start(generation: Generation) -> bool:
 
 
 def _restrict_machines(machines: list[Machine], workers: set[Worker]) -> list[Machine]:
-    """Return copies of machines that have only their members of workers, if they have any."""
+    """Return machines with only their members of workers, if they have any."""
     return [
         machine if kept == machine.workers else dataclasses.replace(machine, workers=kept)
         for machine in machines
