@@ -46,6 +46,13 @@ def postpone_every_join():
     admission.MAX_POSTPONEMENT_S = 2000
 
 
+def fix_suspicion_timeout():
+    """Not a bug: short pauses in a row would otherwise lengthen the timeout."""
+    from exactring.cluster.control.health import suspicion
+
+    suspicion.SuspicionDetector.compute_timeout_s = lambda _: 1.0
+
+
 def keep_one_copy():
     from exactring.cluster.control.copies.repair import Repair
     from exactring.cluster.control.membership import generation
@@ -336,6 +343,7 @@ BUGS = {
     "recurring-bit-flip-in-page": lambda: flip_bit_in_dataset_page(itertools.count),
     "recurring-wrong-loss": lambda: miscompute_loss_once(itertools.count),
     "omitted-frame": omit_frames,
+    "fixed-suspicion-timeout": fix_suspicion_timeout,
     "postponed-joins": postpone_every_join,
     "no-threads": refuse_threads,
     "one-copy-only": keep_one_copy,

@@ -278,7 +278,8 @@ class Worker(SupervisedProcess):
             or previous_plan.attempt != self.plan.attempt
             or (previous_plan.run_id != self.plan.run_id)
         ), "the frames of the previous attempt are not fenced"
-        if self._standby and self._standby[0].attempt == self.plan.attempt:
+        self.has_used_standby = self._standby and self._standby[0].attempt == self.plan.attempt
+        if self.has_used_standby:
             plan, rank = self._standby
             assert (plan.members, plan.holders) == (self.plan.members, self.plan.holders)
             assert rank == start.rank

@@ -13,6 +13,7 @@ from exactring.cluster.control.health.heartbeats import INTERVAL_PER_WORKER_S
 
 MIN_TIMEOUT_S = 0.3  # above one retransmission of TCP
 STALL_FACTOR = 3  # the timeout, as a multiple of the longest recent delay of an answer
+BACKOFF_FACTOR = 2.5  # by which the timeout grows when a suspect answers
 # Half-lives, as multiples of the failure timeout.
 STALL_HALF_LIFE = 12
 BACKOFF_HALF_LIFE = 2
@@ -73,7 +74,7 @@ class SuspicionDetector:
             delay_s, timeout_s = now_s - pinged_at_s, self.compute_timeout_s()
             if pinged_at_s != self._backed_off_round_s:
                 self._backed_off_round_s = pinged_at_s
-                self._backoff_s.add_sample(2 * timeout_s)
+                self._backoff_s.add_sample(BACKOFF_FACTOR * timeout_s)
                 if delay_s < 2 * (timeout_s + change_duration_s):
                     self._stall_s.add_sample(delay_s)
 
