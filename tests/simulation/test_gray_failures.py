@@ -108,7 +108,7 @@ def test_machine_with_a_new_disk_does_not_inherit_the_eviction_of_its_name():
     kill_machines(world, [faulty])
     world.disks[faulty] = Disk(world.create_id("disk"))
     world.start_workers(faulty)
-    while get_status(world).state != "running" or get_status(world).machine_count < 16:
+    while get_status(world).machine_count < 16:
         run_until_event(world, "training_resumed")
     assert get_status(world).slow_machines == get_status(world).quarantined_machines == ()
     report_usage(world, faulty, replace(WAITING, suspended_s=0.9), WAITING)

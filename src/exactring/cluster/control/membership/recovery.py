@@ -700,7 +700,7 @@ class Recovery:
             successor = None  # a prefetched chunk needs a holder for its last changes
         generation.detours = self._broken_links.plan_detours(generation.members)
         first_save = self._choose_first_save(point, last_step)
-        generation.start(point, last_step, first_save, successor, self._previous)
+        generation.start(point, last_step, first_save, successor, self._find_patched_generation())
         self.generation, self.has_started, self._external = generation, True, point.external
         self._has_published_save &= not _saves_at_start(generation)
         self._survey.trusts_memory = True
@@ -711,6 +711,13 @@ class Recovery:
             machine_count=len({member.machine for member in generation.members}),
             source="memory" if generation.uses_memory else "disk" if point.step else "initial",
         )
+
+    def _find_patched_generation(self) -> Generation | None:
+        """Return the previous one, unless it had a machine whose return a quarantine rules out."""
+        previous, find_quarantine = self._previous, self._roster.policy.find_quarantine
+        if previous and any(find_quarantine(worker.hello.machine) for worker in previous.workers):
+            return None
+        return previous
 
     def _choose_first_save(self, point: RestorePoint, last_step: int) -> protocol.FirstSave:
         """The saves keep their schedule, as long as the generations reach a step that can save."""
