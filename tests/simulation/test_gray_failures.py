@@ -73,7 +73,7 @@ def test_machines_with_stolen_time_are_evicted_together_or_not_at_all(worst_shar
     world.create_heartbeat = lambda name: Heartbeat(
         0.0, usage=replace(WAITING, suspended_s=by_name.get(name, 0.0))
     )
-    run_for(world, 1.7)
+    run_for(world, 2.4)  # three whole windows of 0.6 s, wherever the first one starts
     assert len(list_quarantined(world)) >= evicted_count
     assert count_events(world, "generation_ended") == min(1, evicted_count)
 
