@@ -70,10 +70,17 @@ class StepPipeline:
     def positions(self) -> range:
         return self._assignment.positions
 
+    def start_first_read(self, number: int, cursor: int) -> None:
+        """Read the first step's records beside the rest of the set-up. It needs no weights."""
+        assignment = self._get_step_assignment(number)
+        future = self._forward_thread.submit(lambda: self._read_slices(number, cursor, assignment))
+        self._later_steps[number] = InFlightStep(number, assignment, self._context.layout, future)
+
     def prepare_first_step(self, number: int, cursor: int) -> None:
         """With all other workers, get the embedding rows that no earlier step has delivered."""
         if self._context.fetches_rows:
-            self._later_steps[number] = step = self._read_first_step(number, cursor)
+            step = self._later_steps.get(number) or self._read_first_step(number, cursor)
+            self._later_steps[number] = step
             self._executor.fetch_rows(number, step.slices.row_request)
 
     def run_step(self, number: int, cursor: int, get_flags: Callable[[], int]) -> StepResult:

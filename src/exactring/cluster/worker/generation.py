@@ -154,6 +154,7 @@ class WorkerGeneration:
                 endpoint, ring_plan, start.rank, engine, (layout, held_state)
             )
         self.cancellation.add_callback(executor.abort)
+        source = self._choose_source(engine, executor.context.plan)
         self.step_loop = loop = StepLoop(
             resources,
             start,
@@ -161,7 +162,7 @@ class WorkerGeneration:
             layout=layout,
             held_state=held_state,
             retained_state=retained_state,
-            source=self._choose_source(engine, executor.context.plan),
+            source=source,
             executor=executor,
             saver=self.saver,
             send=self._reporter.send,
@@ -169,6 +170,8 @@ class WorkerGeneration:
         )
         try:
             failpoints.hit("recovery.connect")
+            if self.has_trained and source is engine:  # otherwise the peers may not serve data yet
+                loop.start_first_read()
             # Each dial and each fetch has its own timeout.
             with trace("connect"), resources.watchdog.declare_wait("peers"):
                 if connected_executor is None:

@@ -65,6 +65,10 @@ class StepLoop:
     def close(self) -> None:
         self._pipeline.close()
 
+    def start_first_read(self) -> None:
+        if self._plan.entry and self._plan.step < self._plan.last_step:
+            self._pipeline.start_first_read(self._plan.step + 1, self._plan.entry.data_cursor)
+
     def check_weights(self) -> None:
         """With all other workers, repair the compute weights and check the master weights."""
         job, entries = self._plan.job, self._retained_state.entries
