@@ -11,14 +11,21 @@ from exactring.datasets.manifest import Manifest, read_manifest
 from exactring.datasets.stored_exclusions import StoredExclusions, read_bundle_exclusions
 from exactring.datasets.stored_lineage import LINEAGE_NAME, DatasetLineage, SourceRecord
 from exactring.engines.engine import EngineUsageError
+from exactring.engines.selection import open_engine
 from exactring.errors import InputError, MismatchError
 from exactring.ingest.dataset_output import check_dataset_output
 from exactring.ingest.options import Dialect
 from exactring.ingest.rebuild.claims import Claims, FalseLineageError, decode_options
 from exactring.ingest.rebuild.input_files import list_input_files
-from exactring.ingest.rebuild.pairing import MAX_PAIRING_COUNT, Pairing, SourceMatcher
+from exactring.ingest.rebuild.pairing import (
+    MAX_PAIRING_COUNT,
+    Pairing,
+    SourceMatcher,
+    guess_pairing,
+)
 from exactring.ingest.rebuild.verifier import RebuildVerifier, list_attempts
 from exactring.ingest.sources.listing import Inputs
+from exactring.ingest.sources.worker_paths import locate_sources
 from exactring.object_store import parse_path
 from exactring.saved_state.bundle import PREPROCESSING_NAME, Bundle
 
@@ -55,7 +62,18 @@ def rebuild_dataset(
     # Without excluded records no other file is accepted, but cell hashes can name the difference.
     is_editable = excluded.included_count < excluded.record_count or bool(lineage.cell_hashes)
     files = list_input_files(inputs, lineage.snapshots, snapshot)
-    matcher, messages = SourceMatcher(lineage.sources, files, is_editable), list[str]()
+    if claims.manifest.format_version > 3 and (guess := guess_pairing(lineage.sources, files)):
+        result = _try_pairing(
+            claims, guess, output_directory, worker_count, scheduler, is_guess=True
+        )
+        if isinstance(result, RebuildResult):
+            return result
+    with open_engine(
+        scheduler if claims.manifest.format_version > 3 else None, worker_count
+    ) as engine:
+        sources = locate_sources([source for source, _ in files], engine)
+        files = [(source, item[1]) for source, item in zip(sources, files, strict=True)]
+        matcher, messages = SourceMatcher(lineage.sources, files, is_editable, engine), list[str]()
     for pairing in matcher.list_pairings():
         edited = [item.record for item in pairing if not item.is_identical]
         is_incomplete = any(item.record.included_count for item in pairing if not item.source)
@@ -86,10 +104,11 @@ def _try_pairing(
     output_directory: Path,
     worker_count: int | None,
     scheduler: str | None,
+    is_guess: bool = False,
 ) -> RebuildResult | _Failure:
     sources, failures = [item.source for item in pairing if item.source], []
     attempts: Iterator[tuple[Dialect, RebuildVerifier | FrozenVerifier]] = (
-        list_attempts(claims, pairing, worker_count)
+        list_attempts(claims, pairing, worker_count, scheduler)
         if claims.manifest.format_version > 3
         else list_frozen_attempts(claims, pairing, worker_count)
     )
@@ -110,6 +129,8 @@ def _try_pairing(
                 scheduler,
             )
         except (InputError, MismatchError) as error:
+            if is_guess and not (verifier.is_finished or isinstance(error, EngineUsageError)):
+                return _Failure(error, False)  # a wrong file may even be unreadable
             failures.append(_classify_error(error, verifier.is_finished))
             continue
         names = [item.record.name for item in pairing if not item.is_identical]
@@ -183,8 +204,10 @@ def _describe_failure(lineage: DatasetLineage, edited: list[SourceRecord], error
 
 
 def _describe_absent(lineage: DatasetLineage, absent: list[SourceRecord]) -> str:
+    start, stop = absent[0].records or (0, 0)
+    records = f" (records {start} to {stop - 1})" if start < stop else ""
     return (
         f"{len(absent)} of {len(lineage.sources)} source files are absent or altered: "
         f"no input has SHA-256 {absent[0].sha256} of {absent[0].name!r}"
-        f"{' with its deletions' * bool(lineage.snapshots)}"
+        f"{' with its deletions' * bool(lineage.snapshots)}{records}"
     )

@@ -12,7 +12,8 @@ import msgspec
 from exactring.datasets.manifest import Manifest
 from exactring.datasets.stored_exclusions import StoredExclusions
 from exactring.datasets.stored_lineage import LINEAGE_NAME, DatasetLineage
-from exactring.engines.engine import LocalEngine, map_chunks
+from exactring.engines.engine import map_chunks
+from exactring.engines.selection import open_engine
 from exactring.errors import InputError, MismatchError
 from exactring.ingest.options import Dialect, PrepareOptions
 from exactring.ingest.rebuild.pairing import PairedSource, Pairing
@@ -86,7 +87,11 @@ def list_dialects(claims: Claims, pairing: Pairing) -> list[Dialect]:
 
 
 def count_rows(
-    claims: Claims, sources: Sequence[Source], keeps_blank_rows: bool, worker_count: int | None
+    claims: Claims,
+    sources: Sequence[Source],
+    keeps_blank_rows: bool,
+    worker_count: int | None,
+    scheduler: str | None = None,
 ) -> list[int]:
     """With keeps_blank_rows, a CSV row of bare separators or with one cell is a record."""
     request = ReadRequest(
@@ -98,7 +103,7 @@ def count_rows(
         keeps_invalid_bytes=True,
         keeps_blank_rows=keeps_blank_rows,
     )
-    with LocalEngine(worker_count) as engine:
+    with open_engine(scheduler if sources else None, worker_count) as engine:
         return list(engine.map_tasks(_count_source_rows, ((item, request) for item in sources)))
 
 

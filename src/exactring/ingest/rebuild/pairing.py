@@ -8,13 +8,13 @@ from pathlib import Path
 from typing import NamedTuple
 
 from exactring.datasets.stored_lineage import LINEAGE_NAME, SourceRecord, redact_source
+from exactring.engines.engine import Engine
 from exactring.errors import MismatchError
 from exactring.ingest.sources.file_hashes import SourceHasher, get_file_size
 from exactring.ingest.sources.listing import (
     Source,
     restore_name,
 )
-from exactring.system.resources import count_available_cores
 
 # A lineage hides partition values, so several files may fit, and each choice costs a `prepare`.
 MAX_PAIRING_COUNT = 32
@@ -36,6 +36,7 @@ class SourceMatcher:
         records: Sequence[SourceRecord],
         files: Sequence[tuple[Source, bool]],
         is_editable: bool,
+        engine: Engine,
     ) -> None:
         """files is of list_input_files. With is_editable, another hash may stand for a record."""
         byte_counts = {record.byte_count for record in records}
@@ -44,8 +45,7 @@ class SourceMatcher:
         self._files = [
             item for item, is_table in files if is_table or get_file_size(item) in byte_counts
         ]
-        with SourceHasher(self._files, count_available_cores()) as hasher:
-            self._actual = list(map(redact_source, hasher.list_records()))
+        self._actual = list(engine.map_tasks(_describe_file, zip(self._files)))
         expected_hashes = {record.sha256 for record in records}
         self._substitutes = [
             index
@@ -167,6 +167,32 @@ class SourceMatcher:
             )
         source = dataclasses.replace(source, sha256=actual.sha256)
         return PairedSource(record, restore_name(source, record.name), True)
+
+
+def guess_pairing(
+    records: Sequence[SourceRecord], files: Sequence[tuple[Source, bool]]
+) -> Pairing | None:
+    """Pair each record with the only file of its size, and if need be its name, or return None.
+
+    No file is read. The scan hashes each one anyway, and RebuildVerifier refuses a wrong guess.
+    """
+    by_key: defaultdict[object, list[Source]] = defaultdict(list)
+    for source in (item for item, is_table in files if is_table):
+        by_key[size := get_file_size(source)].append(source)
+        by_key[size, _list_location_keys(SourceRecord(name=source.name))[0]].append(source)
+    chosen: dict[str, PairedSource] = {}
+    for record in records:
+        size = record.byte_count or 0
+        found = by_key[size, _list_location_keys(record)[0]] or by_key[size]
+        if len(found) != 1 or found[0].name in chosen:
+            return None
+        chosen[found[0].name] = PairedSource(record, restore_name(found[0], record.name), True)
+    return list(chosen.values())
+
+
+def _describe_file(source: Source) -> SourceRecord:
+    with SourceHasher([source], 1) as hasher:
+        return redact_source(hasher.list_records()[0])
 
 
 def _count_common_parts(left: str, right: str) -> int:

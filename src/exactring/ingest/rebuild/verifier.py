@@ -72,6 +72,9 @@ class RebuildVerifier:
         present = [(item, item.source) for item in self._pairing if item.source]
         layouts, sources = self.locator.layouts, []
         for (item, source), layout, actual in zip(present, layouts, hashes.sources, strict=True):
+            identities = {(x.sha256, x.deleted_count) for x in (actual, item.record)}
+            if item.is_identical and len(identities) > 1:  # guess_pairing was wrong
+                raise MismatchError(f"{source.name} does not have SHA-256 {item.record.sha256}")
             counts = layout.row_count, item.record.included_count
             if (actual.row_count, actual.included_count) != counts:
                 raise MismatchError(
@@ -157,11 +160,11 @@ class RebuildVerifier:
 
 
 def list_attempts(
-    claims: Claims, pairing: Pairing, worker_count: int | None
+    claims: Claims, pairing: Pairing, worker_count: int | None, scheduler: str | None
 ) -> Iterator[tuple[Dialect, RebuildVerifier]]:
     """Yield each way to read the files of pairing."""
     _check_lineage(claims)
-    locator = _locate_records(claims, pairing, worker_count)
+    locator = _locate_records(claims, pairing, worker_count, scheduler)
     for dialect in list_dialects(claims, pairing):
         verifier = RebuildVerifier(claims, pairing, locator)
         yield keep_blank_rows(dialect) if locator.keeps_blank_rows else dialect, verifier
@@ -197,7 +200,9 @@ def _check_lineage(claims: Claims) -> None:
         raise FalseLineageError(f"the cell_hashes in {LINEAGE_NAME} do not fit {record_count=}")
 
 
-def _locate_records(claims: Claims, pairing: Pairing, worker_count: int | None) -> RecordLocator:
+def _locate_records(
+    claims: Claims, pairing: Pairing, worker_count: int | None, scheduler: str | None
+) -> RecordLocator:
     """A file's count of rows shows whether its excluded records were deleted, or only blanked."""
     for record, source, _ in pairing:
         if source is None and record.included_count:
@@ -205,7 +210,7 @@ def _locate_records(claims: Claims, pairing: Pairing, worker_count: int | None) 
     present = [(item, item.source) for item in pairing if item.source]
     edited, messages = [source for item, source in present if not item.is_identical], []
     for keeps_blank_rows in sorted({claims.lineage.keeps_blank_rows, True}):
-        counts = iter(count_rows(claims, edited, keeps_blank_rows, worker_count))
+        counts = iter(count_rows(claims, edited, keeps_blank_rows, worker_count, scheduler))
         layouts, rank = [], 0
         for (record, _, is_identical), source in present:
             row_count = (record.row_count or 0) if is_identical else next(counts)
