@@ -64,3 +64,22 @@ def test_damage_in_either_download_changes_nothing(
     server.inject_fault = lambda request: alter_body if request.kind == "GET" else None
     assert prepare_hashes(preparer, URL) == prepare_hashes(preparer, stored[1])
     assert next(counter) > 2
+
+
+@pytest.mark.parametrize("damaged_index", [None, 0, 1])
+def test_count_of_a_csv_object_gives_its_hash(preparer, stored, monkeypatch, damaged_index):
+    monkeypatch.setattr("exactring.ingest.plan.splitting.CSV_SPLIT_BYTES", 16 << 20)
+    server, counter = stored[0].configure_clients(monkeypatch), itertools.count()
+    lines = [b"%d,%s,%d\n" % (row % 97, b"x" * 4000, row % 2) for row in range(13_000)]
+    lines[5000] = b"1,%s,1\n" % MARKER
+    path = preparer.write_file(b"".join([b"amount,note,default\n", *lines]))
+    server.write_object(path.name, path.read_bytes())
+
+    def alter_body(content):
+        is_damaged = MARKER in content and next(counter) == damaged_index
+        return content.replace(MARKER, b"b-rare-key") if is_damaged else content
+
+    server.inject_fault = lambda request: alter_body if request.kind == "GET" else None
+    assert prepare_hashes(preparer, f"s3://{BUCKET}/{path.name}") == prepare_hashes(preparer, path)
+    download_count = next(counter)
+    assert download_count == 2 if damaged_index is None else download_count > 2

@@ -157,6 +157,7 @@ def _run_stages(
                 compared_columns=compared_names,
                 has_exclusions=bool(locator and locator.has_exclusions),
                 keeps_blank_rows=bool(locator and locator.keeps_blank_rows),
+                record_downloads=None if downloads.downloads_twice else downloads.add_scan,
             )
 
         scanned = scan_input(

@@ -5,7 +5,9 @@ import os
 import threading
 import zlib
 from collections import defaultdict
-from typing import IO
+from typing import IO, NamedTuple
+
+import numpy as np
 
 from exactring.errors import ExactringError
 from exactring.object_store.operations import ObjectVersion, read_confirmed_range, read_range
@@ -19,6 +21,12 @@ class DamagedDownloadError(ExactringError):
     """Bytes that were already used turn out to have been damaged in transit."""
 
 
+class ObjectChecksums(NamedTuple):
+    version: ObjectVersion
+    blocks: np.ndarray
+    checksums: np.ndarray
+
+
 class BlockDownloads:
     """Downloads whole blocks, and keeps the latest MAX_CACHE_BYTES of them in cache. Thread-safe.
 
@@ -30,6 +38,12 @@ class BlockDownloads:
         self.downloaded_blocks: dict[ObjectVersion, set[int]] = defaultdict(set)
         self._descriptor, self._lock = cache.fileno(), threading.Lock()
         self._slots: dict[_BlockKey, tuple[int, int]] = {}  # offset and size; the oldest first
+
+    def list_checksums(self) -> list[ObjectChecksums]:
+        return [
+            ObjectChecksums(version, *np.array(sorted(checksums.items()), np.uint32).T.copy())
+            for version, checksums in self.checksums.items()
+        ]
 
     def read_range(self, version: ObjectVersion, offset: int, byte_count: int) -> bytes:
         blocks = range(offset // BLOCK_BYTES, -(-(offset + byte_count) // BLOCK_BYTES))

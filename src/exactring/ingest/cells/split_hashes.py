@@ -157,9 +157,11 @@ def merge_split_hashes(plan: ReadPlan, splits: Sequence[SplitHashes]) -> InputHa
     with SourceHasher(list(empty_sources)) as hasher:
         empty_files = iter(hasher.list_records())
     records, first_index = [], 0
-    for items in by_source:
+    for source, items in zip(plan.sources, by_source, strict=True):
         file = items[0].file if items else next(empty_files)
         assert file is not None
+        # A restored scan has the hash of an earlier count, whose download was not confirmed.
+        file = replace(file, sha256=source.sha256 or file.sha256)
         row_count = sum(item.row_count for item in items)
         included_count = sum(item.included_count for item in items)
         indices = first_index, first_index + row_count

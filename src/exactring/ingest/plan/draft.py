@@ -18,9 +18,10 @@ from exactring.ingest.plan.notation_evidence import (
 )
 from exactring.ingest.plan.read_plan import ReadPlan
 from exactring.ingest.plan.roles import build_roles, check_columns, list_inferred_names
+from exactring.ingest.plan.row_counting import RecordDownloads, count_csv_rows
 from exactring.ingest.plan.sampling import iterate_included_rows, sample_columns
 from exactring.ingest.plan.split_reader import SelectRows, read_split
-from exactring.ingest.plan.splitting import count_csv_rows, read_layout
+from exactring.ingest.plan.splitting import read_layout
 from exactring.ingest.sources.listing import Source, Warn
 
 _MAX_SEARCHED_ROW_COUNT = 1 << 18  # beyond them, a wrong guess costs less than a sequential search
@@ -38,6 +39,7 @@ def draft_plan(
     compared_columns: Sequence[str] = (),
     has_exclusions: bool = False,
     keeps_blank_rows: bool = False,
+    record_downloads: RecordDownloads | None = None,
 ) -> ReadPlan:
     """Return the plan for the first scan.
 
@@ -65,9 +67,11 @@ def draft_plan(
     layouts = {index: layout for index, layout in enumerate(results) if layout}
     for message in itertools.chain.from_iterable(layout.warnings for layout in layouts.values()):
         warn(message)
-    splits = count_csv_rows(plan, [x for item in layouts.values() for x in item.splits], engine)
+    splits = tuple(split for item in layouts.values() for split in item.splits)
     separators = {index: item.separator for index, item in layouts.items() if item.separator}
     plan = replace(plan, splits=splits, separators=separators)
+    plan = count_csv_rows(plan, engine, record_downloads)
+    splits = plan.splits
     # The header of a CSV file without rows may have any columns.
     filled_indices = {split.source_index for split in splits if split.row_count != 0}
     do_columns_differ = len({layout.read_names for layout in layouts.values()}) > 1

@@ -23,16 +23,15 @@ from exactring.ingest.sources.chunk import Mask
 from exactring.ingest.sources.listing import Source
 from exactring.job.arrays import Int64Array
 from exactring.object_store import S3Path
-from exactring.object_store.block_downloads import BLOCK_BYTES, BlockDownloads, DamagedDownloadError
+from exactring.object_store.block_downloads import (
+    BLOCK_BYTES,
+    BlockDownloads,
+    DamagedDownloadError,
+    ObjectChecksums,
+)
 from exactring.object_store.operations import ObjectVersion
 
 _MAX_REQUEST_BLOCK_COUNT = 128
-
-
-class ObjectChecksums(NamedTuple):
-    version: ObjectVersion
-    blocks: np.ndarray
-    checksums: np.ndarray
 
 
 class ExpectedObject(NamedTuple):
@@ -92,9 +91,7 @@ def record_downloads(
         return
     with _open_downloads([]) as downloads:
         yield _attach_downloads(plan, sources, downloads), objects
-        for version, checksums in downloads.checksums.items():
-            arrays = np.array(sorted(checksums.items()), np.uint32).T.copy()
-            objects.append(ObjectChecksums(version, *arrays))
+        objects += downloads.list_checksums()
 
 
 @contextmanager

@@ -132,7 +132,7 @@ def _group_splits(plan: ScanPlan) -> list[range]:
             continue
         # One task reads an object that fits its cache, since the file's hash needs all of it.
         source = plan.read_plan.sources[split.source_index]
-        is_inner = split.first_row > 0 and isinstance(source.path, S3Path)
+        is_inner = split.first_row > 0 and isinstance(source.path, S3Path) and not source.sha256
         if not (is_inner and get_file_size(source) <= block_downloads.MAX_CACHE_BYTES):
             starts.append(index)
     return list(itertools.starmap(range, itertools.pairwise([*starts, len(splits)])))

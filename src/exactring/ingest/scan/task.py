@@ -36,7 +36,7 @@ from exactring.ingest.keys.selection import Selection
 from exactring.ingest.plan.evidence import ReadEvidence, gather_evidence, merge_evidence
 from exactring.ingest.plan.split_reader import read_split
 from exactring.ingest.rebuild.record_indices import split_long_chunks
-from exactring.ingest.scan.downloads import ObjectChecksums, record_downloads
+from exactring.ingest.scan.downloads import record_downloads
 from exactring.ingest.scan.parsed_rows import (
     ParsedRows,
     list_cached_indices,
@@ -47,6 +47,7 @@ from exactring.ingest.scan.parsing import RowParser, ScanPlan
 from exactring.ingest.sources.chunk import CellError, Chunk
 from exactring.ingest.values.targets import parse_labels, parse_weights
 from exactring.job.arrays import Int64Array
+from exactring.object_store.block_downloads import ObjectChecksums
 
 Result = TypeVar("Result")
 
