@@ -224,3 +224,16 @@ def test_job_exclusions_of_each_key_type_rebuild(tmp_path, key_format, selection
     assert rebuild_dataset(bundle, source, tmp_path / "rebuilt").warnings == []
     expected = read_dataset_exclusions(tmp_path / "dataset")
     assert read_dataset_exclusions(tmp_path / "rebuilt") == expected
+
+
+def test_files_are_hashed_in_advance_only_if_their_sizes_mislead(tmp_path):
+    source = write_rows(tmp_path / "in/loans.csv", build_rows(0))
+    bundle = build_bundle(tmp_path, source)
+    with mock.patch("exactring.audit.rebuild.SourceMatcher", side_effect=AssertionError):
+        assert not rebuild_dataset(bundle, source.parent, tmp_path / "first").unmatched_sources
+    content = source.read_bytes()
+    source.write_bytes(content.replace(b"none", b"some", 1))  # an ignored cell; the size is equal
+    with pytest.raises(MismatchError, match=r"no input has SHA-256 .* \(records 0 to 39\)"):
+        rebuild_dataset(bundle, source.parent, tmp_path / "second")
+    source.with_name("copy.csv").write_bytes(content)
+    assert not rebuild_dataset(bundle, source.parent, tmp_path / "third").unmatched_sources
