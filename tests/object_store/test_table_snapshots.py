@@ -1,5 +1,7 @@
 """Delta Lake and Iceberg tables in an object store."""
 
+import itertools
+
 import pytest
 from deltalake import write_deltalake
 
@@ -13,6 +15,7 @@ from tests.support.ingest.snapshots import (
     create_iceberg_table,
     list_delta_actions,
     list_iceberg_files,
+    read_rows,
 )
 from tests.support.s3_server import BUCKET, S3Server, requires_s3
 
@@ -43,13 +46,17 @@ def write_iceberg_table(root):
     add_position_deletes(table, {list_iceberg_files(table)[0]: [1, 2]})
 
 
+def upload_table(server, root):
+    for path in filter(lambda path: path.is_file(), root.rglob("*")):
+        server.write_object(str(path.relative_to(root.parent)), path.read_bytes())
+    return f"s3://{BUCKET}/{root.name}"
+
+
 @pytest.mark.parametrize("write_table", [write_delta_table, write_iceberg_table])
 def test_uploaded_table_gives_the_local_dataset(preparer, tmp_path, server, write_table):
     write_table(root := tmp_path / "loans")
     root = root.rename(tmp_path / f"{write_table.__name__} #1%20")
-    for path in filter(lambda path: path.is_file(), root.rglob("*")):
-        server.write_object(str(path.relative_to(tmp_path)), path.read_bytes())
-    expected, url = preparer.prepare_inputs(root, keys=["id"]), f"s3://{BUCKET}/{root.name}"
+    expected, url = preparer.prepare_inputs(root, keys=["id"]), upload_table(server, root)
     sources = list_sources(url, print)
     assert not any(request.key.endswith(".parquet") for request in server.requests)
     server.reset_faults()
@@ -64,3 +71,16 @@ def test_uploaded_table_gives_the_local_dataset(preparer, tmp_path, server, writ
     parse_path(sources[0].name).unlink()
     with pytest.raises(InputError, match="was vacuumed"):
         list_sources(url, print)
+
+
+@pytest.mark.parametrize("replacement", [b'"Old York"', b'{New York"'])
+@pytest.mark.parametrize("index", range(4))  # each read of the log downloads a commit twice
+def test_log_that_is_damaged_in_transit_is_read_again(tmp_path, server, replacement, index):
+    write_delta_table(root := tmp_path / tmp_path.name)
+    url, counter = upload_table(server, root), itertools.count()
+
+    def alter_body(content):
+        return content.replace(b'"New York"', replacement) if next(counter) == index else content
+
+    server.inject_fault = lambda request: alter_body if request.key.endswith("0.json") else None
+    assert read_rows(url) == read_rows(root)

@@ -11,6 +11,7 @@ from urllib.parse import quote, unquote, urlsplit
 
 import pyarrow as pa
 from deltalake import DeltaTable
+from deltalake.exceptions import DeltaError
 
 from exactring.ingest.sources.snapshots.values import (
     DataFile,
@@ -23,7 +24,7 @@ from exactring.ingest.sources.snapshots.values import (
     parse_uri,
 )
 from exactring.object_store import S3Path, StoreUnavailableError
-from exactring.object_store.client import open_client
+from exactring.object_store.client import MAX_ATTEMPT_COUNT, open_client
 
 # Any other feature may change which rows are live, or how their cells are read.
 _READER_FEATURES = {
@@ -37,7 +38,27 @@ _Z85_TO_BASE85 = str.maketrans(
 _ENCODED_UUID_LENGTH = 20
 
 
-def list_data_files(root: Path, choice: SnapshotChoice, _warn: object) -> Iterator[DataFile]:
+def list_data_files(root: Path, choice: SnapshotChoice, _warn: object) -> list[DataFile]:
+    """deltalake does not notice damage in transit, so two reads of a store must agree."""
+    if not isinstance(root, S3Path):
+        return list(_read_log(root, choice))
+    outcomes: list[object] = []
+    for _ in range(MAX_ATTEMPT_COUNT):
+        try:
+            if (files := sorted(_read_log(root, choice), key=lambda x: x.path)) in outcomes:
+                return files
+        except (DeltaError, ValueError, KeyError) as error:
+            if str(error) in outcomes:
+                raise
+            outcomes.append(str(error))
+            continue
+        outcomes.append(files)
+        if files:  # a writer may commit meanwhile
+            choice = SnapshotChoice(int(files[0].snapshot_file.snapshot.snapshot_id))
+    raise StoreUnavailableError(f"{MAX_ATTEMPT_COUNT} downloads of the log of {root} all differ")
+
+
+def _read_log(root: Path, choice: SnapshotChoice) -> Iterator[DataFile]:
     try:
         uri = quote(str(root), ":/") if isinstance(root, S3Path) else root.resolve().as_uri()
         table = DeltaTable(uri, choice.snapshot_id, build_storage_options(root))

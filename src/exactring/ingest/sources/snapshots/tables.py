@@ -55,7 +55,8 @@ def list_snapshot(kind: TableKind, path: Path, choice: SnapshotChoice, warn: War
         is_panic = type(error).__name__ == "PanicException"  # of deltalake, as after a fork
         if isinstance(error, ExactringError) or not (is_panic or isinstance(error, Exception)):
             raise
-        raise InputError(f"cannot read {subject}: {error}") from error
+        cause = str(error).partition("\n")[0]  # a schema or a backtrace may follow
+        raise InputError(f"cannot read {subject}: {cause}") from error
     if not files:
         return []
     snapshot = files[0].snapshot_file.snapshot
