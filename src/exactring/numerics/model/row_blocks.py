@@ -128,9 +128,8 @@ def _run_thread(
                 return
             targets = labels[start:], sample_weights[start:]
             compute_errors(network, logits, *targets, errors, traces, statistics)
-            for row, position in enumerate(positions):
-                key = np.uint64(run.sampling_key)
-                sample_errors(errors, row, network.thresholds, key, position)
+            sample_errors(errors, network.thresholds, np.uint64(run.sampling_key), positions)
+            for row in range(len(traces)):
                 traces[row, TRACE_FORWARD_THREAD] = thread_index
         for row in range(len(traces)):
             traces[row, TRACE_BACKWARD_THREAD] = thread_index

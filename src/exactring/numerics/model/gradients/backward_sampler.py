@@ -7,6 +7,7 @@ from typing import NamedTuple
 
 import numpy as np
 from numba import types
+from numpy.typing import NDArray
 
 from exactring.job.arrays import Batch, Bytes, Int8Array, Int32Array, Int64Array
 from exactring.job.layout import Layout
@@ -197,7 +198,7 @@ def _copy_activations(
 
 
 @helper_kernel
-def _sum_discarded_rows(network: Network, activations: Bytes, is_kept: Bytes) -> int:
+def _sum_discarded_rows(network: Network, activations: Bytes, is_kept: NDArray[np.bool_]) -> int:
     """Return the sum of the activations of the rows that do not run backward."""
     total = 0
     for layer_index in range(len(activations)):
@@ -221,7 +222,7 @@ def _run_thread(
     statistics, max_row_count = run.statistics[thread_index], run.activations.shape[2]
     logits = np.empty(max_row_count * network.target_count, np.int32)
     errors = np.empty((max_row_count, network.target_count), np.int32)
-    kept_rows, is_kept = np.empty(len(errors), np.int64), np.empty(len(errors), np.uint8)
+    kept_rows = np.empty(len(errors), np.int64)
     traces = np.empty((len(errors), TRACE_COLUMN_COUNT), np.int64)
     while True:
         block_index = fetch_and_add(run.counters, _NEXT_BLOCK, 1)
@@ -243,10 +244,10 @@ def _run_thread(
         targets = labels[start:], sample_weights[start:]
         compute_errors(network, block_logits, *targets, errors, traces, statistics)
         count, key = 0, np.uint64(run.sampling_key)
+        is_kept = sample_errors(errors, network.thresholds, key, positions)
         for row in range(stop - start):
-            is_kept[row] = sample_errors(errors, row, network.thresholds, key, positions[row])
             kept_rows[count] = row
-            count += is_kept[row] != 0
+            count += is_kept[row]
         first_target = fetch_and_add(run.counters, _KEPT_COUNT, count)
         for index in range(count):
             target, row = first_target + index, kept_rows[index]
@@ -267,7 +268,7 @@ def _run_thread(
             kept.positions[rows], kept.errors[rows], kept.levels[rows], kept.categories[rows]
         )
         _copy_activations(network, activations, kept_rows[:count], kept.activations, first_target)
-        discarded_sum = _sum_discarded_rows(network, activations, is_kept[: stop - start])
+        discarded_sum = _sum_discarded_rows(network, activations, is_kept)
         statistics[BALANCE_INDEX] -= discarded_sum
 
 

@@ -8,12 +8,13 @@ import math
 from fractions import Fraction
 
 import numpy as np
+from numpy.typing import NDArray
 
 from exactring.job.arrays import UNIT_SAMPLE_WEIGHT, Int32Array, Int64Array
 from exactring.job.layout import ERROR_FRACTION
 from exactring.job.spec import Job, TargetCounts
 from exactring.job.targets import compute_weight_shift, list_target_counts
-from exactring.kernels.jit import inline_kernel
+from exactring.kernels.jit import helper_kernel, inline_kernel
 from exactring.kernels.random import draw_bits
 
 # A threshold t raises the log loss by about t * 0.1% with 2,000 samples of the rarer class in a
@@ -92,16 +93,18 @@ def is_kept(key: np.uint64, position: int, shift: int) -> bool:
     return bool(np.int64(draw_bits(key, position) >> np.uint64(32)) >> 32 - shift == 0)
 
 
-@inline_kernel
+@helper_kernel
 def sample_errors(
-    errors: Int32Array, row: int, thresholds: Int64Array, key: np.uint64, position: int
-) -> bool:
-    """Divide a row of errors by its keep probability, or set it to 0. Return whether it is kept."""
-    shift = _NO_ERROR_SHIFT
-    for index in range(errors.shape[1]):
-        if errors[row, index]:
-            shift = find_keep_shift(abs(int(errors[row, index])), thresholds[index], shift)
-    is_row_kept = shift < _NO_ERROR_SHIFT and is_kept(key, position, shift)
-    for index in range(errors.shape[1]):
-        errors[row, index] = errors[row, index] << shift if is_row_kept else 0
+    errors: Int32Array, thresholds: Int64Array, key: np.uint64, positions: Int64Array
+) -> NDArray[np.bool_]:
+    """Divide each row of errors by its keep probability, or set it to 0. Return which are kept."""
+    is_row_kept = np.empty(len(positions), np.bool_)
+    for row in range(len(positions)):
+        shift = _NO_ERROR_SHIFT
+        for index in range(errors.shape[1]):
+            if errors[row, index]:
+                shift = find_keep_shift(abs(int(errors[row, index])), thresholds[index], shift)
+        is_row_kept[row] = shift < _NO_ERROR_SHIFT and is_kept(key, positions[row], shift)
+        for index in range(errors.shape[1]):
+            errors[row, index] = (errors[row, index] << shift) * is_row_kept[row]
     return is_row_kept
