@@ -57,11 +57,12 @@ def run_trial(trial: str) -> dict[str, Any]:
     with closing(ThreadPool(settings["threads"])) as pool:
         trainer = LocalTrainer(job, open_source(job, None), pool)
         try:
-            while trainer.step < job.steps:
-                trainer.run_step()
+            counts = [trainer.run_step().backward_count for _ in range(job.steps)]
         except OverflowRefusal as error:
             return {"trial": trial, "error": str(error)}
         result = {"trial": trial, "processor_s": round(time.process_time() - start_s)}
+        if all(isinstance(count, int) for count in counts):
+            result["backward_share"] = round(sum(counts) / job.steps / job.global_batch_size, 4)
         record_count = settings["held_out_records"]
         return result | score_held_out_records(job, trainer.weights, record_count, pool)[0]
 

@@ -98,9 +98,23 @@ def _list_tensors(job):
     if table_width and numeric_count:
         for kind, columns in (("increments", 33 * table_width), ("offsets", 256)):
             yield f"levels.{kind}", numeric_count, columns, -(-numeric_count // 256)
+    if pilot := job["optimizer"].get("pilot"):
+        yield from _list_pilot_tensors(data, pilot)
     tables = zip(data["categorical_cardinalities"], model["embedding_sizes"], strict=True)
     for index, (rows, columns) in enumerate(tables):
         yield f"embedding.{index}", rows, columns, -(-rows // (CHUNK_VALUE_COUNT // columns))
+
+
+def _list_pilot_tensors(data, pilot):
+    counts = [min(count, pilot["max_row_count"]) for count in data["categorical_cardinalities"]]
+    sizes = {"embedding_sizes": [pilot["embedding_size"]] * len(counts), "level_table_width": 2}
+    data, byte_count = data | {"categorical_cardinalities": counts}, 0
+    for name, *shape in _list_tensors({"data": data, "model": pilot | sizes, "optimizer": {}}):
+        yield f"pilot.{name}", *shape
+        width = 4 if name.endswith("bias") else 2 if name == "output.weight" else 1
+        byte_count += shape[0] * shape[1] * width
+    value_count = 2 * -(-byte_count // 4)
+    yield "pilot.history", 1, value_count, -(-value_count // CHUNK_VALUE_COUNT)
 
 
 def _inspect_checkpoint(directory):

@@ -24,6 +24,7 @@ VERSION_2 = Workload(
     model="level_table_width = 3\ncolumn_dropout = 0.1\ndropout = 0.1",
     optimizer="learning_rate = 0.02",
 )
+VERSION_3 = replace(VERSION_2, numerics_version=3, batch_size=4096, optimizer="algorithm = 'muon'")
 # Large runs share few cores, where a process may wait long for its turn.
 LONG_TIMEOUT = ("--failure-timeout", 30)
 
@@ -72,8 +73,8 @@ def test_5m_model_has_the_same_ledger_on_every_backend(create_train_run, backend
 @pytest.mark.slow
 @pytest.mark.parametrize(
     "workload",
-    [replace(MODEL_5M, steps=1_000), replace(VERSION_2, steps=100_000)],
-    ids=["5m", "version_2"],
+    [replace(MODEL_5M, steps=1_000), *(replace(x, steps=100_000) for x in (VERSION_2, VERSION_3))],
+    ids=["5m", "version_2", "version_3"],
 )
 def test_model_is_killed_and_resumed_on_8_3_and_5_workers(create_train_run, workload):
     run = create_train_run(workload)
@@ -94,6 +95,17 @@ def test_model_is_killed_and_resumed_on_8_3_and_5_workers(create_train_run, work
 def test_version_2_has_the_one_worker_ledger(create_train_run, worker_count, backend):
     environment = {"EXACTRING_KERNEL": backend} if backend in list_backend_names() else {}
     finish_run(create_train_run(VERSION_2), worker_count, *LONG_TIMEOUT, environment=environment)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize(
+    ("worker_count", "backend", "collective"),
+    [(7, "portable", "flat-ring"), (8, "avx2", "direct"), (64, None, "ring")],
+)
+def test_version_3_has_the_one_worker_ledger(create_train_run, worker_count, backend, collective):
+    environment = {"EXACTRING_KERNEL": backend} if backend in list_backend_names() else {}
+    options = *LONG_TIMEOUT, "--collective", collective
+    finish_run(create_train_run(VERSION_3), worker_count, *options, environment=environment)
 
 
 @pytest.mark.slow

@@ -12,6 +12,7 @@ from exactring.kernels.backend import BACKEND_VARIABLE, list_backend_names
 from exactring.numerics.sampling.schedule import Schedule
 from tests.support.held_states import assert_equal_to_reference
 from tests.support.jobs import build_job
+from tests.support.pilot_reference import PilotReferenceTrainer
 from tests.support.step_reference import ReferenceTrainer
 from tests.support.training_runs import build_trainer, summarize_records
 
@@ -130,7 +131,8 @@ def read_step_batch(trainer, source):
 
 def compare_steps(trainer, source, reference=None):
     """Run both to the end of the job; return the bound counts of each step."""
-    reference, bound_counts = reference or ReferenceTrainer(trainer.job), []
+    reference_class = PilotReferenceTrainer if trainer.layout.pilot else ReferenceTrainer
+    reference, bound_counts = reference or reference_class(trainer.job), []
     while trainer.step < trainer.job.steps:
         expected = reference.run_step(read_step_batch(trainer, source))
         summary = trainer.run_step()

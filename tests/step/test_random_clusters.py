@@ -13,9 +13,10 @@ from tests.support.jobs import build_job
 from tests.support.step.random_clusters import draw_cluster
 
 
-def draw_job(generator):
+def draw_job(generator, numerics_version):
     widths = [1, 7, 64, 255, 257, 530, 1025]
     return build_job(
+        numerics_version=numerics_version,
         hidden_sizes=generator.choices(widths, k=generator.randint(1, 4)),
         categorical_cardinalities=generator.choice([(), (3,), (50, 140_000, 7), (4000,) * 9]),
         embedding_size=generator.choice([1, 3, 16, 19]),
@@ -25,13 +26,13 @@ def draw_job(generator):
 
 
 @pytest.mark.parametrize(
-    "seed", [*range(3), *(pytest.param(seed, marks=pytest.mark.slow) for seed in range(3, 30))]
+    "seed", [*range(3), *(pytest.param(seed, marks=pytest.mark.slow) for seed in range(3, 42))]
 )
 @pytest.mark.parametrize("fraction", [0, 1])
 def test_a_random_cluster_equals_one_process(monkeypatch, seed, fraction):
     monkeypatch.setattr(sparse_routes, "MAX_COPIED_VALUE_COUNT", seed % 2 << 24)
     generator = random.Random(seed)
-    job = draw_job(generator)
+    job = draw_job(generator, numerics_version=1 if seed < 30 else 3)
     reference, size = (
         LocalTrainer(job, open_source(job, None), ThreadPool(1)),
         job.global_batch_size,

@@ -264,8 +264,8 @@ class ReferenceUpdate:
 class ReferenceState:
     """Every tensor as a flat row-major list of (master, first, code)."""
 
-    def __init__(self, job, tensors):
-        self.job, self.tensors = job, tensors
+    def __init__(self, job, tensors, is_lazy=True):
+        self.job, self.tensors, self.is_lazy = job, tensors, is_lazy
         self.values = [
             [(master, 0, 0) for master in build_initial_masters(job, index, tensor)]
             for index, tensor in enumerate(tensors)
@@ -287,7 +287,7 @@ class ReferenceState:
                 continue
             for start in range(0, len(values), tensor.column_count):
                 stop = start + tensor.column_count
-                if tensor.kind != "embedding" or any(tensor_totals[start:stop]):
+                if tensor.kind != "embedding" or not self.is_lazy or any(tensor_totals[start:stop]):
                     for index in range(start, stop):
                         master, *moments = update.update_value(*values[index], tensor_totals[index])
                         if self.job.model.monotonic:
@@ -332,20 +332,30 @@ def hash_chunk(data):
             return data
 
 
-def hash_tensor(tensor, masters):
+def list_chunk_indices(tensor):
+    """Return for each chunk the row-major indices of its values in tensor."""
     row_count, column_count = tensor.row_count, tensor.column_count
     if "embedding" in tensor.name or "output" in tensor.name:
         height, width = max(1, 65536 // column_count), 65536
     else:
         height, width = (1, 65536) if row_count == 1 else (256, 256)
+    return [
+        [
+            row * column_count + column
+            for row in range(top, min(top + height, row_count))
+            for column in range(left, min(left + width, column_count))
+        ]
+        for top in range(0, row_count, height)
+        for left in range(0, column_count, width)
+    ]
+
+
+def hash_tensor(tensor, masters):
     digest = hashlib.sha256(tensor.name.encode() + b"\0")
-    digest.update(row_count.to_bytes(8, "little") + column_count.to_bytes(8, "little"))
-    for top in range(0, row_count, height):
-        for left in range(0, column_count, width):
-            data = b"".join(
-                masters[row * column_count + column].to_bytes(4, "little", signed=True)
-                for row in range(top, min(top + height, row_count))
-                for column in range(left, min(left + width, column_count))
-            )
-            digest.update(hash_chunk(data))
+    digest.update(
+        tensor.row_count.to_bytes(8, "little") + tensor.column_count.to_bytes(8, "little")
+    )
+    for indices in list_chunk_indices(tensor):
+        data = b"".join(masters[index].to_bytes(4, "little", signed=True) for index in indices)
+        digest.update(hash_chunk(data))
     return digest.digest()

@@ -12,7 +12,7 @@ import exactring
 from exactring.audit.archive_export import export_archives
 from exactring.audit.verify import Verification, check_bundle, verify_bundle
 from exactring.cluster.run_reader import RunReader, open_run
-from exactring.datasets.bundle_files import CHECKSUMS_NAME, SIGNATURE_SUFFIX, SIGNER_NAME
+from exactring.datasets.bundle_files import CHECKSUMS_NAME, JOB_NAME, SIGNATURE_SUFFIX, SIGNER_NAME
 from exactring.datasets.regular_files import open_regular_file
 from exactring.datasets.stored_lineage import LINEAGE_NAME
 from exactring.errors import IncompleteCopyError, InputError, MismatchError
@@ -22,7 +22,6 @@ from exactring.job.spec import hash_json
 from exactring.saved_state.bundle import (
     CHECKPOINTS_NAME,
     EVENTS_NAME,
-    JOB_NAME,
     LEDGER_NAME,
     PREPROCESSING_NAME,
     SUMMARY_NAME,

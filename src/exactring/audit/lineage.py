@@ -17,7 +17,9 @@ from exactring.datasets.stored_lineage import (
 from exactring.errors import MismatchError
 from exactring.ingest.options import normalize_name
 from exactring.ingest.rebuild.exclusion_options import decode_exclusion_options
-from exactring.job.spec import MAX_INDEX, Job, JobPaths
+from exactring.job.numerics import get_numerics
+from exactring.job.pilot import get_pilot_shape
+from exactring.job.spec import MAX_INDEX, Job, JobPaths, PilotSpec
 from exactring.numerics.sampling.excluded_records import ExcludedRecords, collect_excluded_records
 from exactring.saved_state.bundle import PREPROCESSING_NAME, Bundle
 from exactring.system.decoding import DECODE_ERRORS
@@ -30,6 +32,7 @@ class ParentBundle(msgspec.Struct, frozen=True, kw_only=True):
     dataset_hash: str | None
     run_id: str
     step: int
+    pilot: PilotSpec | UnsetType = UNSET
 
 
 class Lineage(msgspec.Struct, frozen=True, kw_only=True):
@@ -65,13 +68,20 @@ def decode_lineage(content: bytes, job: Job) -> Lineage:
     ):
         if actual not in (None, expected):
             raise MismatchError(f"{LINEAGE_NAME} has {name} {actual}, but the job has {expected}")
-    # Step 0 differs from its parent only if keys were added or erased, which takes another dataset.
+    # Step 0 differs from its parent only by another pilot, or by the keys of another dataset.
+    has_other_pilot = (
+        lineage.parent is not None
+        and get_numerics(job.numerics_version).sampler.has_forward_sampling
+        and get_pilot_shape(job, lineage.parent.pilot) != get_pilot_shape(job, job.optimizer.pilot)
+    )
     has_parent_data = lineage.parent and lineage.parent.dataset_hash in (
         None,
         job.data.dataset_hash,
     )
-    if parent_hash != job.model.warm_start_hash and (
-        has_parent_data or not (job.model.warm_start_hash and job.data.categorical_names)
+    if (
+        parent_hash != job.model.warm_start_hash
+        and not has_other_pilot
+        and (has_parent_data or not (job.model.warm_start_hash and job.data.categorical_names))
     ):
         raise MismatchError(
             f"the job names a parent with weights hash {parent_hash} and no other vocabularies, "
@@ -128,6 +138,7 @@ def _describe_parent(directory: Path) -> ParentBundle:
         weights_hash=bundle.summary.weights_hash,
         chain_hash=bundle.summary.chain_hash,
         dataset_hash=bundle.job.data.dataset_hash,
+        pilot=bundle.job.optimizer.pilot,
         run_id=bundle.summary.run_id,
         step=bundle.summary.step,
     )

@@ -30,7 +30,12 @@ from exactring.job.spec import Job, JobPaths, RowMap, WarmStart
 from exactring.numerics.weights_hash import combine_digests, hash_master_chunk
 from exactring.saved_state.bundle import PREPROCESSING_NAME, Bundle
 from exactring.storage.checkpoints.model_stream import ModelStream
-from exactring.storage.checkpoints.parent_model import NEW_ROW, ParentModel, build_row_map
+from exactring.storage.checkpoints.parent_model import (
+    NEW_ROW,
+    ParentModel,
+    build_row_map,
+    has_equal_pilot,
+)
 
 _logger = logging.getLogger(__name__)
 
@@ -64,9 +69,9 @@ def resolve_warm_start(
                 f"the job skips records by column {column!r}, but their keys keep the embedding "
                 f"rows of {bundle.directory}; an exclusion of `prepare` also erases those rows"
             )
-        if row_maps := _map_tables(bundle, paths.dataset):
-            job = _hash_mapped_model(bundle, parent_masters, job, row_maps)
-            paths = replace(paths, row_maps=row_maps)
+        paths = replace(paths, row_maps=_map_tables(bundle, paths.dataset))
+    if paths.row_maps or not has_equal_pilot(Layout(job), Layout(bundle.job)):
+        job = _hash_mapped_model(bundle, parent_masters, job, paths.row_maps)
     deque(parent_masters, maxlen=0)  # checks the weights hash
     return job, paths
 

@@ -113,7 +113,7 @@ def estimate_capacity(job: Job, layout: Layout, hardware: Hardware) -> Capacity:
     _check_hardware(hardware)
     row_count, touched_count = count_touched_embeddings(job, job.global_batch_size)
     plan, backward_share = _build_plan(hardware), estimate_backward_share(job)
-    cluster, delivery = describe_cluster(plan), choose_row_delivery(plan, layout)
+    cluster, delivery = describe_cluster(plan), choose_row_delivery(plan, job, layout)
     tiling = choose_tiling(layout, cluster, int(job.global_batch_size * backward_share))
     has_early_blocks = bool(assign_waves(job, layout, cluster, tiling.tiling).stop_units)
     loads = tiling.factor_load, tiling.sum_load

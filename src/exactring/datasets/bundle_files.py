@@ -25,6 +25,7 @@ CHECKSUMS_NAME = "SHA256SUMS"
 SIGNER_NAME = "signer.pem"  # only in a signed bundle
 SIGNATURE_SUFFIX = ".sig"
 SUMMARY_NAME = "bundle.json"
+JOB_NAME = "job.json"
 PREPROCESSING_NAME = "preprocessing"
 _LINE = re.compile(rb"^([0-9a-f]{64})  ([\w./-]+)\n", re.MULTILINE)
 _FILE_NAME = re.compile(

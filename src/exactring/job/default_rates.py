@@ -45,6 +45,12 @@ def choose_learning_rate(algorithm: Algorithm, step_count: int, unit_count: int)
     return _round_rate(Fraction("0.006") * min(Fraction(1), size_share, length_share))
 
 
+def choose_pilot_rate(step_count: int) -> Decimal:
+    """Return the default of optimizer.pilot.learning_rate (journal/forward-sampling.md)."""
+    share = min(Fraction(1), Fraction(_FULL_RATE_STEPS, step_count))
+    return _round_rate(Fraction("0.016") * math.isqrt(math.floor(share * 10**6)) / 10**3)
+
+
 def derive_rate(learning_rate: Decimal, factor: int) -> Decimal:
     """Return factor times learning_rate, unless that is a rate at which few jobs train."""
     rate = Fraction(learning_rate)

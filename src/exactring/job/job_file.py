@@ -25,9 +25,16 @@ from exactring.job.default_rates import (
     choose_algorithm,
     choose_embedding_rate,
     choose_learning_rate,
+    choose_pilot_rate,
     derive_rate,
 )
-from exactring.job.numerics import Numerics, Objective, Sampler, get_numerics
+from exactring.job.numerics import (
+    DEFAULT_SAMPLING_THRESHOLD,
+    Numerics,
+    Objective,
+    Sampler,
+    get_numerics,
+)
 from exactring.job.spec import (
     MAX_LEVEL_TABLE_WIDTH,
     Count,
@@ -39,6 +46,7 @@ from exactring.job.spec import (
     JobPaths,
     ModelSpec,
     OptimizerSpec,
+    PilotSpec,
     Spec,
     SyntheticSpec,
     TrainingCounts,
@@ -94,6 +102,13 @@ class ModelSection(Spec, frozen=True, kw_only=True):
     columns: tuple[str, ...] = ()
 
 
+class PilotSection(Spec, frozen=True, kw_only=True):
+    hidden_sizes: Annotated[tuple[EmbeddingSize, ...], Meta(min_length=1, max_length=4)] = (64, 32)
+    embedding_size: Annotated[int, Meta(ge=1, le=16)] = 4
+    max_row_count: Annotated[int, Meta(ge=1, le=65_536)] = 2048
+    learning_rate: Decimal | None = None
+
+
 class OptimizerSection(Spec, frozen=True, kw_only=True):
     """None stands for the default of the job's numerics version."""
 
@@ -110,6 +125,8 @@ class OptimizerSection(Spec, frozen=True, kw_only=True):
     level_learning_rate: Decimal | None = None
     beta1: Decimal | None = None
     forward_sampling: bool | None = None
+    pilot: PilotSection | None = None
+    sampling_threshold: Decimal | None = None
 
 
 class JobFile(Spec, frozen=True, kw_only=True):
@@ -348,12 +365,33 @@ def _resolve_sampler(job_file: JobFile, sampler: Sampler) -> dict[str, Any]:
         fields["backward_sampling"] = section.backward_sampling is not False
     else:
         _refuse_newer_keys("optimizer", section, ["backward_sampling"], 2)
+    if section.pilot and (section.forward_sampling is False or not sampler.has_forward_sampling):
+        raise InputError("[optimizer.pilot] needs numerics_version = 3 and forward_sampling = true")
     if not sampler.has_forward_sampling:
-        _refuse_newer_keys("optimizer", section, ["forward_sampling"], 3)
+        _refuse_newer_keys("optimizer", section, ["forward_sampling", "sampling_threshold"], 3)
         return fields
-    if section.forward_sampling:
-        raise InputError("optimizer.forward_sampling = true is not implemented yet")
-    return fields | {"forward_sampling": False}
+    if section.sampling_threshold is not None:
+        name = "optimizer.sampling_threshold"
+        threshold = _check_decimal(name, section.sampling_threshold, "0.001", "1")
+        if threshold != DEFAULT_SAMPLING_THRESHOLD:
+            fields["sampling_threshold"] = threshold
+    if section.forward_sampling is False:
+        return fields | {"forward_sampling": False}
+    return fields | {"forward_sampling": True, "pilot": _resolve_pilot(job_file)}
+
+
+def _resolve_pilot(job_file: JobFile) -> PilotSpec:
+    section = job_file.optimizer.pilot or PilotSection()
+    if (count := section.max_row_count) & count - 1:
+        raise InputError(f"optimizer.pilot.max_row_count = {count} must be a power of two")
+    if (rate := section.learning_rate) is None:
+        rate = choose_pilot_rate(job_file.steps)
+    return PilotSpec(
+        hidden_sizes=section.hidden_sizes,
+        embedding_size=section.embedding_size,
+        max_row_count=count,
+        learning_rate=_check_decimal("optimizer.pilot.learning_rate", rate, MIN_LEARNING_RATE, "1"),
+    )
 
 
 def _check_rate(name: str, rate: Decimal, weight_decay: Decimal) -> Decimal:

@@ -5,6 +5,8 @@ from typing import NamedTuple
 
 from exactring.job.spec import check_numerics_version
 
+DEFAULT_SAMPLING_THRESHOLD = Decimal("0.375")
+
 
 class Objective(NamedTuple):
     """The network and its loss."""

@@ -35,13 +35,18 @@ from exactring.numerics.model.level_tables import build_entries
 from exactring.numerics.model.micro_batch import ForwardRows, MicroBatch
 from exactring.numerics.model.network import describe_network
 from exactring.numerics.model.statistics import (
+    BACKWARD_COUNT_INDEX,
+    BACKWARD_DIGEST_INDEX,
     BALANCE_INDEX,
     EMBEDDING_TOTAL_INDEX,
     get_statistic_count,
 )
+from exactring.numerics.pilot.selection import ChosenRecords, ReadBatch, RecordSelector
+from exactring.numerics.pilot.training import PilotTrainer
 from exactring.numerics.row_checker import RowChecker
+from exactring.numerics.sampling.step_samples import compute_index_digest
 
-ReadBatch = Callable[[int, int], Batch]
+_ReadRows = Callable[[int, int], ForwardRows]  # from a start row to a stop row of the slice
 
 _MICRO_BATCH_BYTES = 128 << 20  # of packed operands, per thread
 _MICRO_BATCH_SIZE_RANGE = (256, 65_536)
@@ -91,6 +96,7 @@ class SliceTrainer:
         self._sampler = None
         if is_sampled:
             self._sampler = BackwardSampler(job, layout, network, pool)
+        self._pilot = PilotTrainer(job, layout, pool, SliceTrainer) if layout.pilot else None
         smallest, largest = _MICRO_BATCH_SIZE_RANGE
         row_count = _MICRO_BATCH_BYTES * pool.thread_count // self._micro_batch.packed_bytes_per_row
         self._max_micro_batch_size = micro_batch_size or min(max(row_count, smallest), largest)
@@ -104,7 +110,15 @@ class SliceTrainer:
     @functools.cached_property
     def check_trainer(self) -> "SliceTrainer":
         """A second workspace on the same weights, for the slice that this worker recomputes."""
-        return SliceTrainer(self.job, self._layout, self._weights, self._pool, is_layered=False)
+        trainer = SliceTrainer(self.job, self._layout, self._weights, self._pool, is_layered=False)
+        trainer.selector = self.selector
+        return trainer
+
+    @functools.cached_property
+    def selector(self) -> RecordSelector | None:
+        """It exists under forward sampling. start_slice keeps its pilots current."""
+        layout = self._layout
+        return RecordSelector(self.job, layout, self._weights, self._pool) if layout.pilot else None
 
     @property
     def lowest_finished_layer(self) -> int:
@@ -122,36 +136,45 @@ class SliceTrainer:
         stop: int,
         read_batch: ReadBatch,
         wait_for_units: WaitForUnits = lambda _: ALL_UNITS,
+        chosen: ChosenRecords | None = None,
     ) -> None:
         """Start the positions start to stop of a step's batch, as its weights become final.
 
         The previous slice's results stay valid until wait_for_units first returns, and its
-        gradients and operands until that returns ALL_UNITS.
+        gradients and operands until that returns ALL_UNITS. Under forward sampling, chosen is the
+        result of self.selector for these positions, if the caller has it already.
         """
+        wait_for_units(0)
+        if self.selector is None or self._pilot is None or start == stop:
 
-        def prepare_units(unit_count: int) -> int:
-            stop_unit = wait_for_units(unit_count)
-            add_up_sums(*self._weight_sums)  # those of an unfinished layer are not used
-            return stop_unit
+            def read_rows(first_row: int, stop_row: int) -> ForwardRows:
+                span = start + first_row, start + stop_row
+                return ForwardRows(np.arange(*span), read_batch(*span))
 
-        stop_unit = wait_for_units(0)
-        while stop_unit != ALL_UNITS and not (self._sampler and start < stop):
-            stop_unit = wait_for_units(stop_unit)
-        self._reset(stop - start)
-        self._step = step
-        if self._level_tables.width:  # also for an empty slice, since check_rows needs them
-            build_entries(self._level_tables)
-            self._checksummed_entries.update_checksums()
-        if self._sampler is not None and start < stop:
-            self._start_sampled_slice(step, range(start, stop), read_batch, prepare_units)
+            if self.selector:  # the next slices may have positions
+                self.selector.load_pilots(step)
+            self._start_rows(step, stop - start, read_rows, wait_for_units)
             return
-        self._has_dense_sums = False
-        add_up_sums(*self._weight_sums)
-        count = -(-(stop - start) // self._micro_batch_size)
-        for index in range(count):
-            span = [start + (stop - start) * i // count for i in (index, index + 1)]
-            rows = ForwardRows(np.arange(*span), read_batch(*span))
-            self._start_micro_batch(step, rows, is_last=index == count - 1)
+        packed_pilots = self.selector.load_pilots(step)
+        chosen = chosen or self.selector.select_records(step, range(start, stop), read_batch)
+        terms = self._pilot.compute_sums(step, packed_pilots, chosen, is_first_slice=start == 0)
+        if self._sampler is None:
+            terms[BACKWARD_COUNT_INDEX] = len(chosen.positions)
+            terms.view(np.uint64)[BACKWARD_DIGEST_INDEX] = compute_index_digest(chosen.positions)
+        self.start_records(step, chosen, wait_for_units)
+        self._micro_batch.pilot_sums[:] = self._pilot.sums
+        self._statistics += terms
+
+    def start_records(
+        self, step: int, records: ChosenRecords, wait_for_units: WaitForUnits = lambda _: ALL_UNITS
+    ) -> None:
+        """Like start_slice, for records at any positions, and without the pilot."""
+
+        def read_rows(start: int, stop: int) -> ForwardRows:
+            batch = Batch._make(array[start:stop] for array in records.batch)
+            return ForwardRows(records.positions[start:stop], batch)
+
+        self._start_rows(step, len(records.positions), read_rows, wait_for_units)
 
     def run_layers(self, layer_index: int) -> None:
         """Finish the layers from layer_index up; this step reads their weights no more."""
@@ -244,30 +267,54 @@ class SliceTrainer:
         self._checksummed_sums = ChecksummedArrays("embedding gradients")
         self._unsummed_count = 0  # samples whose embedding deltas are not in _embedding_sums
 
-    def _start_sampled_slice(
-        self, step: int, positions: range, read_batch: ReadBatch, wait_for_units: WaitForUnits
+    def _start_rows(
+        self, step: int, row_count: int, read_rows: _ReadRows, wait_for_units: WaitForUnits
+    ) -> None:
+        def prepare_units(unit_count: int) -> int:
+            stop_unit = wait_for_units(unit_count)
+            add_up_sums(*self._weight_sums)  # those of an unfinished layer are not used
+            return stop_unit
+
+        stop_unit = wait_for_units(0)
+        while stop_unit != ALL_UNITS and not (self._sampler and row_count):
+            stop_unit = wait_for_units(stop_unit)
+        self._reset(row_count)
+        self._step = step
+        if self._level_tables.width:  # also for an empty slice, since check_rows needs them
+            build_entries(self._level_tables)
+            self._checksummed_entries.update_checksums()
+        if self._sampler is not None and row_count:
+            self._start_sampled_rows(step, range(row_count), read_rows, prepare_units)
+            return
+        self._has_dense_sums = False
+        add_up_sums(*self._weight_sums)
+        count = -(-row_count // self._micro_batch_size)
+        for index in range(count):
+            rows = read_rows(row_count * index // count, row_count * (index + 1) // count)
+            self._start_micro_batch(step, rows, is_last=index == count - 1)
+
+    def _start_sampled_rows(
+        self, step: int, rows: range, read_rows: _ReadRows, wait_for_units: WaitForUnits
     ) -> None:
         """Run forward until the kept rows fill most of a micro-batch, and then backward."""
-        sampler, capacity = self._sampler, min(len(positions), self._micro_batch_size)
+        sampler, capacity = self._sampler, min(len(rows), self._micro_batch_size)
         assert sampler is not None
-        first_position = positions.start
-        while positions:
+        while rows:
             sampler.clear_rows(capacity)
-            while positions:
+            while rows:
                 if sampler.row_count > capacity * _FULL_MICRO_BATCH_SHARE:
                     if not self.keeps_factors:
                         break
-                    capacity = sampler.row_count + min(len(positions), capacity)
+                    capacity = sampler.row_count + min(len(rows), capacity)
                     sampler.reserve_rows(capacity)
-                part_count = -(-len(positions) // (capacity - sampler.row_count))
-                part = positions[: -(-len(positions) // part_count)]
-                span = part.start, part.stop
-                sampler.run_forward(step, np.arange(*span), read_batch(*span), wait_for_units)
-                self._has_dense_sums &= part.start != first_position
-                positions = positions[len(part) :]
+                part_count = -(-len(rows) // (capacity - sampler.row_count))
+                part = rows[: -(-len(rows) // part_count)]
+                sampler.run_forward(step, *read_rows(part.start, part.stop), wait_for_units)
+                self._has_dense_sums &= part.start != 0
+                rows = rows[len(part) :]
             self._statistics += sampler.get_statistics()
             if sampler.row_count:
-                self._start_micro_batch(step, sampler.get_rows(), is_last=not positions)
+                self._start_micro_batch(step, sampler.get_rows(), is_last=not rows)
             else:
                 self._micro_batch.clear_gradients()
 
@@ -292,6 +339,7 @@ class SliceTrainer:
             raise RuntimeError(f"run_layers has not reached layer {layer_index}")
 
     def _accumulate_micro_batch(self) -> None:
+        self._micro_batch.pilot_sums.fill(0)
         if len(self._dense_sums) == 0:
             [self._dense_sums] = allocate_arrays(
                 [((self._layout.dense_parameter_count,), np.int64)]

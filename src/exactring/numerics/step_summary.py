@@ -6,6 +6,7 @@ from msgspec import UNSET, UnsetType
 
 from exactring.job.arrays import Int64Array
 from exactring.job.layout import Layout, Tensor
+from exactring.job.pilot import resolve_tensor
 from exactring.job.spec import Job
 from exactring.numerics.model.statistics import summarize_backward_samples, summarize_statistics
 from exactring.numerics.optimizers.coefficients import get_total_limit
@@ -27,19 +28,22 @@ def summarize_step(
     overflow_counts, constrained_counts = update_counts.reshape(-1, 2).T.tolist()
     for tensor, count in zip(layout.tensors, overflow_counts, strict=True):
         if count and overflow is None:
-            overflow = _describe_total_overflow(job, tensor, count)
+            overflow = _describe_total_overflow(job, layout, tensor, count)
+    is_sampled = job.optimizer.backward_sampling or job.optimizer.forward_sampling
     return StepSummary(
         loss,
         {**bound_counts, "weight_constraint": sum(constrained_counts)},
         None if overflow is None else f"overflow at step {step}: {overflow}",
-        *(summarize_backward_samples(statistics) if job.optimizer.backward_sampling else ()),
+        *(summarize_backward_samples(statistics) if is_sampled else ()),
     )
 
 
-def _describe_total_overflow(job: Job, tensor: Tensor, overflow_count: int) -> str:
-    limit = get_total_limit(job, tensor) / (job.global_batch_size << tensor.sum_fraction)
+def _describe_total_overflow(job: Job, layout: Layout, tensor: Tensor, overflow_count: int) -> str:
+    table_name = "optimizer.pilot" if tensor.kind == "pilot" else "optimizer"
+    job, own_tensor = resolve_tensor(job, layout, tensor)
+    limit = get_total_limit(job, own_tensor) / (job.global_batch_size << tensor.sum_fraction)
     remedy = " or the sample weights" if job.data.has_weights else ""
     return (
         f"{overflow_count} mean gradients of {tensor.name} exceed the limit {limit:.4g}; "
-        f"lower optimizer.learning_rate = {job.optimizer.learning_rate:f}{remedy}"
+        f"lower {table_name}.learning_rate = {job.optimizer.learning_rate:f}{remedy}"
     )

@@ -9,9 +9,9 @@ import msgspec
 from msgspec.structs import replace
 
 from exactring.cluster.status import State, Status
+from exactring.datasets.bundle_files import JOB_NAME, BundleFiles
 from exactring.datasets.bundle_files import PREPROCESSING_NAME as PREPROCESSING_NAME
 from exactring.datasets.bundle_files import SUMMARY_NAME as SUMMARY_NAME
-from exactring.datasets.bundle_files import BundleFiles
 from exactring.datasets.bundle_files import is_bundle as is_bundle
 from exactring.datasets.manifest import MANIFEST_NAME
 from exactring.datasets.package import PACKAGE_NAME, Package, hash_package, read_bundle_package
@@ -32,7 +32,6 @@ from exactring.storage.ledger.entry import (
 from exactring.system.decoding import DECODE_ERRORS
 
 BUNDLE_FORMAT_VERSION = 2  # format 1 has no package_hash, so that is computed from its files
-JOB_NAME = "job.json"
 LEDGER_NAME = "ledger.jsonl"
 EVENTS_NAME = "events.jsonl"
 CHECKPOINTS_NAME = "checkpoints"

@@ -80,7 +80,7 @@ def convert_tensors(model: SavedModel) -> dict[str, Float32Array]:
     tensors = {}
     for tensor, array in zip(layout.tensors, arrays, strict=True):
         name = f"{tensor.name}.weight" if tensor.kind == "embedding" else tensor.name
-        if tensor not in layout.level_tensors:
+        if tensor not in (*layout.level_tensors, *layout.pilot_tensors):
             tensors[name] = array[0] if tensor.kind == "bias" else array
     if layout.level_tensors:
         inputs = compute_level_inputs(*model.weights.level_weights)

@@ -78,7 +78,7 @@ class RingContext:
         self.reported_chunks: Int64Array = np.flatnonzero(self.routes.is_reporter)
         self.confirmed_chunks: Int64Array = np.flatnonzero(self.routes.is_confirmer)
         layout = self.layout
-        self.row_delivery = choose_row_delivery(self.plan, layout)
+        self.row_delivery = choose_row_delivery(self.plan, self.trainer.job, layout)
         self.fetches_rows = self.row_delivery is RowDelivery.FETCHED_ROWS
         # Computing workers have a copy of the compute weights of the chunks below this index.
         self.copied_chunk_count = (

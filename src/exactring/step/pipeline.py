@@ -137,6 +137,8 @@ class StepPipeline:
         return step
 
     def _read_first_step(self, number: int, cursor: int) -> InFlightStep:
+        if self._context.computes and (selector := self._context.trainer.selector):
+            selector.load_pilots(number)
         future: Future[StepSlices] = Future()
         assignment = self._get_step_assignment(number)
         future.set_result(self._read_slices(number, cursor, assignment))

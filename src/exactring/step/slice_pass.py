@@ -9,6 +9,7 @@ from exactring.job.layout import Layout
 from exactring.numerics.checksummed_arrays import ChecksummedArrays
 from exactring.numerics.model.early_blocks import WaitForUnits
 from exactring.numerics.model.forward import ALL_UNITS
+from exactring.numerics.pilot.selection import ChosenRecords
 from exactring.numerics.sampling.step_samples import StepSamples, compute_index_digest
 from exactring.numerics.slice_trainer import SliceTrainer
 from exactring.step.rows.requests import RowRequest, renumber_categories
@@ -33,12 +34,21 @@ class SlicePass:
         self.samples, self.positions = samples, positions
         self._indices = samples.get_indices(positions.start, positions.stop)
         self._prefetched: Batch | None = None
+        self._chosen: ChosenRecords | None = None  # under forward sampling, with _prefetched
         self._checksummed_prefetch = self._checksummed_batch = ChecksummedArrays("records")
         self._read_indices = [self._indices[:0]]
 
     def prefetch_records(self, max_count: int | None = _MAX_PREFETCHED_COUNT) -> Batch | None:
-        """Read and return the first records, on any thread. It does not use the trainer."""
-        if self.positions:
+        """Read and return the first records, or all chosen ones under forward sampling.
+
+        It may run on any thread while the trainer runs an earlier step.
+        """
+        if self.positions and (selector := self._trainer.selector):
+            self._chosen = selector.select_records(self._step, self.positions, self._read_batch)
+            self._set_prefetched(self._chosen.batch)
+            self._checksummed_batch.verify_checksums()
+            self._checksummed_batch = ChecksummedArrays("records")
+        elif self.positions:
             self._set_prefetched(self._read_records(self.positions[:max_count]))
         return self._prefetched
 
@@ -50,8 +60,8 @@ class SlicePass:
         earlier.verify_checksums()
 
     def start_slice(self, wait_for_units: WaitForUnits) -> None:
-        start, stop = self.positions.start, self.positions.stop
-        self._trainer.start_slice(self._step, start, stop, self._read_batch, wait_for_units)
+        start, stop, chosen = self.positions.start, self.positions.stop, self._chosen
+        self._trainer.start_slice(self._step, start, stop, self._read_batch, wait_for_units, chosen)
 
     def compute_statistics(self) -> Int64Array:
         """Run the slice through all layers. Its statistics depend on all its results."""
@@ -71,8 +81,11 @@ class SlicePass:
         indices = np.concatenate(self._read_indices)
         return len(indices), compute_index_digest(indices)
 
-    def _set_prefetched(self, batch: Batch, *other_arrays: Int64Array) -> None:
+    def _set_prefetched(self, batch: Batch, *other_arrays: Int64Array | Int32Array) -> None:
         self._prefetched = batch
+        if self._chosen:
+            self._chosen = self._chosen._replace(batch=batch)
+            other_arrays += self._chosen.positions, self._chosen.pilot_categories
         self._checksummed_prefetch = ChecksummedArrays("records", *batch, *other_arrays)
 
     def _read_batch(self, start: int, stop: int) -> Batch:

@@ -75,12 +75,15 @@ class MicroBatch:
         self._takes_kept_rows = takes_kept_rows
         self.lowest_layer = 0  # the layers from this one up are finished
         self._active_count = 0  # of workspaces
-        # The sums of the biases and the output layer, and then those of the level tables.
+        # The sums of the biases and the output layer, and then those of the level tables and
+        # of the pilot, which the caller writes.
         self._layer_sum_count = self._unit_count + len(network.output_weights) + layout.target_count
         level_value_count = sum(t.row_count * t.column_count for t in layout.level_tensors)
-        self._vector_sums = np.zeros(
-            (self._layer_sum_count + level_value_count) * sums_gradients, np.int64
-        )
+        level_stop = self._layer_sum_count + level_value_count
+        sum_count = (level_stop + layout.pilot_value_count) * sums_gradients
+        self._vector_sums = np.zeros(sum_count, np.int64)
+        self._level_sums = self._vector_sums[self._layer_sum_count : level_stop]
+        self.pilot_sums = self._vector_sums[level_stop:]
         self._allocate_operands(0)
         self._allocate_workspaces(0, 0)
 
@@ -123,7 +126,7 @@ class MicroBatch:
             thread_count=self._pool.thread_count,
             block_starts=block_starts,
             vector_sums=self._vector_sums[: self._layer_sum_count],
-            level_gradients=self._vector_sums[self._layer_sum_count :],
+            level_gradients=self._level_sums,
         )
         self.run_layers(self.lowest_layer - 1 if is_layered else 0)
 

@@ -98,6 +98,7 @@ def compute_errors(
 
     Add the losses and the count of clipped logits to statistics.
     """
+    loss_sum = 0
     for row in range(len(logits) // network.target_count):
         row_loss, weight = 0, sample_weights[row]
         for index in range(network.target_count):
@@ -106,14 +107,16 @@ def compute_errors(
                 continue
             unclipped = logits[row * network.target_count + index]
             logit = clip_logit(unclipped)
-            statistics[CLIPPED_LOGITS_INDEX] += logit != unclipped
+            if logit != unclipped:
+                statistics[CLIPPED_LOGITS_INDEX] += 1
             loss = SOFTPLUS_TABLE[LOGIT_LIMIT - logit] * target
             loss += SOFTPLUS_TABLE[LOGIT_LIMIT + logit] * ((1 << TARGET_FRACTION) - target)
             loss = _round_shift(loss, TARGET_FRACTION)
             row_loss += _round_shift(loss * weight, SAMPLE_WEIGHT_FRACTION)
             errors[row, index] = compute_error(logit, target, weight, network.weight_shift)
         traces[row, TRACE_DIGEST] = row_loss
-        statistics[LOSS_INDEX] += row_loss
+        loss_sum += row_loss
+    statistics[LOSS_INDEX] += loss_sum
 
 
 @helper_kernel

@@ -22,6 +22,7 @@ DENSE_TOTAL_INDEX = -2  # the sum of all dense gradient sums, predicted from the
 EMBEDDING_TOTAL_INDEX = -3  # the same for the embedding gradient sums
 ROW_DIGEST_INDEX = -4  # of the inputs and deltas of each backward row in each layer
 CHECK_STATISTIC_COUNT = 4
+PILOT_OVERFLOW_INDEX = -5  # samples whose deltas overflow in the pilot, if there is one
 # The columns of a row's trace: a digest of its loss, inputs and deltas, and the indices of the
 # threads that ran it forward and backward. See checked_rows.py.
 TRACE_COLUMN_COUNT = 3
@@ -35,7 +36,17 @@ class StepStatistics(NamedTuple):
 
 
 def get_statistic_count(layout: Layout) -> int:
-    return FIRST_SATURATION_INDEX + LAYER_STRIDE * (layout.layer_count - 1) + CHECK_STATISTIC_COUNT
+    layer_stop = FIRST_SATURATION_INDEX + LAYER_STRIDE * (layout.layer_count - 1)
+    return layer_stop + bool(layout.pilot) + CHECK_STATISTIC_COUNT
+
+
+def store_pilot_terms(pilot_statistics: Int64Array, terms: Int64Array) -> None:
+    """Write what the statistics of a pilot job add to those of its main job into terms."""
+    first_index = FIRST_OVERFLOW_INDEX + LAYER_STRIDE * EMBEDDING_LAYER
+    overflow_counts = pilot_statistics[first_index:-CHECK_STATISTIC_COUNT:LAYER_STRIDE]
+    terms[PILOT_OVERFLOW_INDEX] = overflow_counts.sum()
+    terms[ROW_DIGEST_INDEX] = pilot_statistics[ROW_DIGEST_INDEX]
+    terms[DENSE_TOTAL_INDEX] = pilot_statistics[[DENSE_TOTAL_INDEX, EMBEDDING_TOTAL_INDEX]].sum()
 
 
 def summarize_statistics(job: Job, layout: Layout, totals: Int64Array) -> StepStatistics:
@@ -67,4 +78,9 @@ def _describe_overflow(job: Job, layout: Layout, counts: list[int]) -> str | Non
                 f"{job.global_batch_size} samples; lower optimizer.learning_rate or raise "
                 f"optimizer.weight_decay{weight_advice}"
             )
+    if layout.pilot and (sample_count := counts[PILOT_OVERFLOW_INDEX]):
+        return (
+            f"the deltas of the pilot exceed their limit in {sample_count} of "
+            f"{job.global_batch_size} samples; lower optimizer.pilot.learning_rate"
+        )
     return None

@@ -9,6 +9,7 @@ from exactring.errors import OverflowRefusal
 from exactring.job.arrays import Int64Array
 from exactring.job.layout import MASTER_FRACTION, Layout, Tensor
 from exactring.job.numerics import get_numerics
+from exactring.job.pilot import build_pilot_job, resolve_tensor
 from exactring.job.spec import Job
 from exactring.numerics.optimizers.quantization import get_compute_shift, get_master_limit
 from exactring.numerics.optimizers.schedule import (
@@ -46,6 +47,7 @@ class Coefficients(NamedTuple):
     min_code: int
     momentum_shift: int
     uses_muon: int
+    copies_totals: int  # the totals are the new masters
     decay_multiplier: int
     decay_shift: int
     step_multiplier: int
@@ -59,8 +61,13 @@ class CoefficientTables:
 
     def __init__(self, job: Job, layout: Layout) -> None:
         self._job, self._momentum_shift = job, get_momentum_shift(job)
+        self._pilot = (
+            CoefficientTables(build_pilot_job(job), layout.pilot) if layout.pilot else None
+        )
+        self._first_pilot_index = layout.dense_tensor_count - len(layout.pilot_tensors)
+        tensors = [tensor for tensor in layout.tensors if tensor.kind not in ("pilot", "history")]
         # Tensors with equal step and decay scales form a group, whose rates are computed once.
-        keys = [(*choose_tensor_rates(job, t)[:2], uses_muon(job, t)) for t in layout.tensors]
+        keys = [(*choose_tensor_rates(job, t)[:2], uses_muon(job, t)) for t in tensors]
         self._groups = list(dict.fromkeys(keys))
         self._group_indices = np.array([self._groups.index(key) for key in keys])
         self._fixed_columns = np.array(
@@ -72,8 +79,9 @@ class CoefficientTables:
                     _compute_min_code(job, t),
                     self._momentum_shift,
                     uses_muon(job, t),
+                    False,
                 )
-                for t in layout.tensors
+                for t in tensors
             ]
         )
 
@@ -88,7 +96,12 @@ class CoefficientTables:
             multiplier, shift = _split_rate(scaled_step_size, MASTER_FRACTION - RATIO_FRACTION)
             step_row = multiplier, multiplier * _INVERSE_ROOT_2 >> 16, shift, dither
             rows.append((*decay, *step_row))
-        return np.hstack([self._fixed_columns, np.array(rows)[self._group_indices]])
+        table = np.hstack([self._fixed_columns, np.array(rows)[self._group_indices]])
+        if self._pilot is None:
+            return table
+        index, pilot_table = self._first_pilot_index, self._pilot.build_table(step)
+        history_row = [name == "copies_totals" for name in Coefficients._fields]
+        return np.vstack([table[:index], pilot_table, history_row, table[index:]])
 
 
 def check_min_codes(job: Job, layout: Layout) -> None:
@@ -97,7 +110,9 @@ def check_min_codes(job: Job, layout: Layout) -> None:
     Only a new run is checked: the stored run of such a job has wrapped codes, and keeps them.
     """
     for tensor in layout.tensors:
-        if (code := _compute_min_code(job, tensor)) > _MAX_CODE:
+        if tensor.kind == "history":
+            continue
+        if (code := _compute_min_code(*resolve_tensor(job, layout, tensor))) > _MAX_CODE:
             is_input = tensor.kind == "weight"
             raise OverflowRefusal(
                 f"the second moment of {tensor.name} needs the code {code}, above its limit "

@@ -5,13 +5,14 @@ import math
 import numpy as np
 
 from exactring.job.arrays import Int32Array
-from exactring.job.layout import MASTER_FRACTION, Layout, Tensor
+from exactring.job.layout import MASTER_FRACTION, PILOT_LAG, Layout, Tensor
 from exactring.job.numerics import get_numerics
+from exactring.job.pilot import build_pilot_job
 from exactring.job.spec import Job
 from exactring.kernels.jit import compile_kernel
 from exactring.kernels.random import Stream, derive_key, draw_bits
 from exactring.numerics.optimizers.monotonic import constrain_initial_weights
-from exactring.numerics.optimizers.quantization import get_master_limit
+from exactring.numerics.optimizers.quantization import get_master_limit, to_compute_bytes
 
 _LOG_FRACTION = 8
 _LN_2 = 726_817  # with MASTER_FRACTION - _LOG_FRACTION fraction bits
@@ -21,9 +22,16 @@ def initialize_master(job: Job, layout: Layout, chunk_index: int) -> Int32Array:
     """Return the chunk's initial master weights, flat and row-major."""
     chunk = layout.chunks[chunk_index]
     tensor = layout.tensors[chunk.tensor_index]
+    if layout.pilot and tensor.kind == "pilot":
+        pilot_index = chunk_index - int(layout.pilot_chunks[0])
+        return initialize_master(build_pilot_job(job), layout.pilot, pilot_index)
+    if layout.pilot and tensor.kind == "history":
+        return _build_initial_history(build_pilot_job(job), layout.pilot)[chunk.slices[1]]
     master = np.zeros((chunk.row_count, chunk.column_count), np.int32)
     if tensor.kind in ("weight", "embedding"):
-        key = derive_key(job.seed, Stream.INITIAL_WEIGHTS, chunk.tensor_index)
+        # A model starts with the same weights with and without a pilot.
+        index = chunk.tensor_index - len(layout.pilot_tensors) * (tensor.kind == "embedding")
+        key = derive_key(job.seed, Stream.INITIAL_WEIGHTS, index)
         first_index = chunk.row_start * tensor.column_count + chunk.column_start
         bound = _get_uniform_bound(job, tensor)
         _draw_uniform(master, key, first_index, tensor.column_count, bound)
@@ -38,6 +46,14 @@ def initialize_master(job: Job, layout: Layout, chunk_index: int) -> Int32Array:
     if job.model.monotonic and tensor.kind == "weight":
         master = constrain_initial_weights(job, layout, chunk, master, bound)
     return master.reshape(-1)
+
+
+def _build_initial_history(job: Job, layout: Layout) -> Int32Array:
+    """Return PILOT_LAG copies of the packed step 0 of a pilot job."""
+    indices = range(layout.chunk_count)
+    parts = [to_compute_bytes(layout, i, initialize_master(job, layout, i)) for i in indices]
+    content = np.concatenate(parts)
+    return np.tile(np.pad(content, (0, -len(content) % 4)).view(np.int32), PILOT_LAG)
 
 
 def _get_uniform_bound(job: Job, tensor: Tensor) -> int:

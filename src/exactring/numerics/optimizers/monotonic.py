@@ -17,6 +17,7 @@ from exactring.job.layout import (
     Chunk,
     Layout,
 )
+from exactring.job.pilot import build_pilot_job
 from exactring.job.spec import Job
 
 # The bits of a value's bound code
@@ -56,7 +57,10 @@ def build_bound_codes(job: Job, layout: Layout, chunk_index: int) -> Bytes | Non
     """Return the code of each value of the chunk, flat and row-major; None if all are free."""
     chunk = layout.chunks[chunk_index]
     tensor = layout.tensors[chunk.tensor_index]
-    if job.model.monotonic and tensor.kind not in ("bias", "embedding"):
+    if layout.pilot and tensor.kind == "pilot":
+        pilot_index = chunk_index - int(layout.pilot_chunks[0])
+        return build_bound_codes(build_pilot_job(job), layout.pilot, pilot_index)
+    if job.model.monotonic and tensor.kind in ("weight", "increments", "offsets"):
         build_codes = _build_weight_codes if tensor.kind == "weight" else _build_table_codes
         codes = build_codes(job, layout, chunk)
     elif tensor.ignored_input_count:

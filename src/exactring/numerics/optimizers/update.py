@@ -55,6 +55,7 @@ ROW_CHUNK, ROW_OFFSET, ROW_VALUE_START = range(3)
 _COMPUTE_SHIFT = Coefficients._fields.index("compute_shift")
 _MASTER_LIMIT = Coefficients._fields.index("master_limit")
 _USES_MUON = Coefficients._fields.index("uses_muon")
+_COPIES_TOTALS = Coefficients._fields.index("copies_totals")
 _PREFETCH_ROW_COUNT = 12
 _PREFETCH_BYTES = 2048
 _ROWS_PER_TASK = 1024
@@ -96,6 +97,19 @@ def _update_values(addresses: Any, value_count: int, coefficients: Any) -> tuple
         overflows, constrained = overflows + added[0], constrained + added[1]
         checksum += added[2]
     return overflows, constrained, checksum
+
+
+@helper_kernel
+def _copy_totals(
+    words: Int32Array, placement: Int64Array, totals: Int64Array
+) -> tuple[int, int, int]:
+    """Like _update_values, for a chunk of the pilot's history."""
+    masters, checksum = words[placement[SPARE_OFFSET] :], 0
+    moments = masters[placement[MOMENT_DISTANCE] :]
+    for index in range(placement[VALUE_COUNT]):
+        masters[index], moments[index] = totals[index], 0
+        checksum += totals[index]
+    return 0, 0, checksum
 
 
 @helper_kernel
@@ -150,6 +164,8 @@ def update_chunks(
         if coefficients[_USES_MUON]:
             shape = placement[VALUE_COUNT] // placement[COLUMN_COUNT], placement[COLUMN_COUNT]
             added = update_tile(state.backend, addresses, shape, coefficients)
+        elif coefficients[_COPIES_TOTALS]:
+            added = _copy_totals(words, placement, totals[value_start:])
         else:
             added = _update_values(addresses, placement[VALUE_COUNT], coefficients)
         if len(differences) and is_wide:

@@ -13,6 +13,7 @@ from exactring.job.layout import CHUNK_VALUE_COUNT, Layout
 from exactring.job.spec import Job
 from exactring.kernels.buffers import round_up
 from exactring.kernels.gemm import PANEL_WIDTH
+from exactring.numerics.model.gradients.keep_probability import estimate_forward_share
 from exactring.step.collective.topology import NO_TILE, TILE_POSITION_COUNT, Tiling
 from exactring.step.factors.tiling import ClusterShape
 
@@ -33,7 +34,8 @@ class Waves(NamedTuple):
 
 
 def assign_waves(job: Job, layout: Layout, cluster: ClusterShape, tiling: Tiling) -> Waves:
-    product_count = job.global_batch_size * layout.dense_parameter_count
+    row_count = int(job.global_batch_size * estimate_forward_share(job))
+    product_count = row_count * layout.dense_parameter_count
     product_count //= cluster.worker_count * cluster.thread_count
     count = min(MAX_FORWARD_WAVE_COUNT, product_count // MIN_FORWARD_WAVE_PRODUCT_COUNT)
     has_early_blocks = job.optimizer.backward_sampling and len(job.model.hidden_sizes) > 1

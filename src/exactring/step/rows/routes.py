@@ -17,6 +17,8 @@ from numpy.typing import NDArray
 
 from exactring.job.arrays import Int64Array
 from exactring.job.layout import Layout
+from exactring.job.spec import Job
+from exactring.numerics.model.gradients.keep_probability import estimate_forward_share
 from exactring.step.collective.plan import RingPlan
 
 MAX_PART_COUNT = 3
@@ -56,12 +58,13 @@ class SparseRoutes(NamedTuple):
         return {peer for level in self.levels for peer in (*level.sources, *level.targets)}
 
 
-def choose_row_delivery(plan: RingPlan, layout: Layout) -> RowDelivery:
+def choose_row_delivery(plan: RingPlan, job: Job, layout: Layout) -> RowDelivery:
     """Fetching needs no copy of the tables, but a single computing worker needs all its rows."""
     if plan.holders.shape[1] == len(plan.members) and (plan.holders >= 0).all():
         return RowDelivery.TOTALS
     thread_counts = [member.thread_count for member in plan.members if member.computes]
     slice_size = layout.global_batch_size * max(thread_counts) // sum(thread_counts)
+    slice_size = int(slice_size * estimate_forward_share(job))
     value_count = layout.parameter_count - layout.dense_parameter_count
     key_count = layout.global_batch_size * len(layout.embedding_widths)
     is_broadcast_cheap = (

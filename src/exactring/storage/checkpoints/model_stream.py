@@ -17,7 +17,7 @@ class ModelStream:
     """
 
     def __init__(self, layout: Layout, masters: Iterator[Int32Array]) -> None:
-        self._layout, self._masters = layout, enumerate(masters)
+        self.layout, self._masters = layout, enumerate(masters)
         self._tensor_index = -1
         self._buffers: deque[tuple[int, Int32Array]] = deque()  # row_start and rows
         self._row_end = 0  # of the last buffer
@@ -45,7 +45,7 @@ class ModelStream:
 
     def _buffer_next_chunk(self) -> None:
         chunk_index, master = next(self._masters)
-        chunk = self._layout.chunks[chunk_index]
+        chunk = self.layout.chunks[chunk_index]
         if chunk.tensor_index != self._tensor_index:
             self._buffers.clear()
         self._tensor_index, self._row_end = chunk.tensor_index, chunk.row_start + chunk.row_count

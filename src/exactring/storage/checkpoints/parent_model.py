@@ -3,16 +3,23 @@
 from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path
 
+import msgspec
 import numpy as np
 from msgspec.structs import replace
 
+from exactring.datasets.bundle_files import JOB_NAME
 from exactring.datasets.manifest import OTHER_CATEGORY
+from exactring.datasets.regular_files import MAX_DOCUMENT_BYTES, read_regular_file
+from exactring.errors import InputError
 from exactring.job.arrays import Int32Array, Int64Array
 from exactring.job.layout import Layout
+from exactring.job.numerics import get_numerics
 from exactring.job.packed_integers import pack_pairs, unpack_pairs
-from exactring.job.spec import Job, RowMap
+from exactring.job.spec import Job, PilotSpec, RowMap
+from exactring.numerics.optimizers.initialization import initialize_master
 from exactring.storage.checkpoints.model_file import ModelFile
 from exactring.storage.checkpoints.model_stream import ModelStream
+from exactring.system.decoding import DECODE_ERRORS
 
 NEW_ROW = -1
 
@@ -32,22 +39,53 @@ def _list_runs(rows: Int64Array, other_rows: Int64Array) -> Int64Array:
     return np.column_stack((rows[np.r_[0, cuts + 1]], rows[np.r_[cuts, -1]] + 1))
 
 
+class _OptimizerPilot(msgspec.Struct):
+    pilot: PilotSpec | msgspec.UnsetType = msgspec.UNSET
+
+
+class _JobPilot(msgspec.Struct):
+    optimizer: _OptimizerPilot
+
+
+def has_equal_pilot(layout: Layout, parent_layout: Layout) -> bool:
+    """Return whether both have a pilot of the same shapes, or neither has one."""
+    return layout.pilot_tensors == parent_layout.pilot_tensors
+
+
+def _read_parent_layout(directory: Path, job: Job, row_maps: Sequence[RowMap]) -> Layout:
+    if row_maps:
+        counts = tuple(item.parent_row_count for item in row_maps)
+        job = replace(job, data=replace(job.data, categorical_cardinalities=counts))
+    sampler = get_numerics(job.numerics_version).sampler
+    if job.model.parent_weights_hash and sampler.has_forward_sampling:
+        try:
+            content = read_regular_file(directory / JOB_NAME, MAX_DOCUMENT_BYTES)
+            pilot = msgspec.json.decode(content, type=_JobPilot).optimizer.pilot
+        except (OSError, *DECODE_ERRORS) as error:
+            raise InputError(f"cannot read {directory / JOB_NAME}: {error}") from error
+        job = replace(job, optimizer=replace(job.optimizer, pilot=pilot))
+    return Layout(job)
+
+
 class ParentModel:
     """Reads the chunks of layout, which is that of job, from source.
 
     source is the bundle's directory, with which reads are thread-safe, or a stream of its model.
     row_maps has one item for each embedding table, or none if the vocabularies are the parent's.
     A new key starts as a copy of the unknown keys' row, so step 0 scores it as the parent does.
+    The pilot starts anew unless the parent's has the same shapes and vocabularies.
     """
 
     def __init__(
         self, source: Path | ModelStream, job: Job, layout: Layout, row_maps: Sequence[RowMap]
     ) -> None:
-        self._layout, parent_layout = layout, layout
-        if row_maps:
-            counts = tuple(item.parent_row_count for item in row_maps)
-            data = replace(job.data, categorical_cardinalities=counts)
-            parent_layout = Layout(replace(job, data=data))
+        self._job, self._layout = job, layout
+        if isinstance(source, Path):
+            parent_layout = _read_parent_layout(source, job, row_maps)
+        else:
+            parent_layout = source.layout
+        self._copies_pilot = not row_maps and has_equal_pilot(layout, parent_layout)
+        self._first_parent_table = parent_layout.dense_tensor_count
         self._file = ModelFile(source, parent_layout) if isinstance(source, Path) else source
         self._runs = [
             [unpack_pairs(runs, item.parent_row_count) for runs in (item.runs, item.parent_runs)]
@@ -56,14 +94,24 @@ class ParentModel:
 
     def read_chunks(self, chunk_indices: Iterable[int]) -> Iterator[Int32Array]:
         """Like ModelFile.read_chunks. chunk_indices is ascending, or has one band."""
-        indices = list(chunk_indices)
-        first_mapped = self._layout.dense_chunk_count if self._runs else self._layout.chunk_count
+        indices, layout = list(chunk_indices), self._layout
+        first_mapped = layout.dense_chunk_count - len(layout.pilot_chunks)
+        first_mapped = layout.chunk_count if self._copies_pilot else first_mapped
         yield from self._file.read_chunks(index for index in indices if index < first_mapped)
-        yield from (self._read_embeddings(index) for index in indices if index >= first_mapped)
+        for index in indices:
+            if index >= max(first_mapped, layout.dense_chunk_count):
+                yield self._read_embeddings(index)
+            elif index >= first_mapped:
+                yield initialize_master(self._job, layout, index)
 
     def _read_embeddings(self, chunk_index: int) -> Int32Array:
         tensor_index, row_start, row_count, _, width = self._layout.chunks[chunk_index]
-        runs, parent_runs = self._runs[tensor_index - self._layout.dense_tensor_count]
+        table_index = tensor_index - self._layout.dense_tensor_count
+        tensor_index = self._first_parent_table + table_index
+        if not self._runs:
+            span = self._file.read_rows(tensor_index, row_start, row_count)
+            return np.array(span, np.int32).reshape(-1)
+        runs, parent_runs = self._runs[table_index]
         rows = np.arange(row_start, row_start + row_count)
         run_indices = np.searchsorted(runs[:, 0], rows, side="right") - 1
         is_kept = rows < runs[run_indices, 1]

@@ -21,6 +21,7 @@ from exactring.job.layout import (
     MASTER_FRACTION,
     Layout,
 )
+from exactring.job.pilot import build_pilot_job
 from exactring.job.spec import Job
 from exactring.job.targets import compute_weight_shift
 from exactring.numerics.model import formats
@@ -43,7 +44,7 @@ class _Bound(NamedTuple):
 def prove_bounds(job: Job, layout: Layout) -> dict[str, float]:
     """Return the worst-case headroom of each accumulator in bits, or raise OverflowRefusal."""
     headroom_bits = {}
-    for bound in (*_bound_sample_sums(job, layout), *_bound_batch_sums(job, layout)):
+    for bound in _list_bounds(job, layout):
         if bound.magnitude > bound.limit:
             raise OverflowRefusal(
                 f"the {bound.name} accumulator can reach {bound.magnitude}, above its limit "
@@ -51,6 +52,14 @@ def prove_bounds(job: Job, layout: Layout) -> dict[str, float]:
             )
         headroom_bits[bound.name] = math.floor(10 * math.log2(bound.limit / bound.magnitude)) / 10
     return headroom_bits
+
+
+def _list_bounds(job: Job, layout: Layout) -> Iterator[_Bound]:
+    yield from _bound_sample_sums(job, layout)
+    yield from _bound_batch_sums(job, layout)
+    for bound in _list_bounds(build_pilot_job(job), layout.pilot) if layout.pilot else ():
+        settings = bound.settings.replace("model.", "optimizer.pilot.")
+        yield bound._replace(name=f"pilot.{bound.name}", settings=settings)
 
 
 def _compute_largest_error(job: Job) -> int:

@@ -12,14 +12,14 @@ from numpy.typing import NDArray
 
 from exactring.job.arrays import UNIT_SAMPLE_WEIGHT, Int32Array, Int64Array
 from exactring.job.layout import ERROR_FRACTION
+from exactring.job.numerics import DEFAULT_SAMPLING_THRESHOLD
 from exactring.job.spec import Job, TargetCounts
 from exactring.job.targets import compute_weight_shift, list_target_counts
 from exactring.kernels.jit import helper_kernel, inline_kernel
 from exactring.kernels.random import draw_bits
 
 # A threshold t raises the log loss by about t * 0.1% with 2,000 samples of the rarer class in a
-# step, and by t * 0.3% with 3. These keep it below 0.05% (journal/backward-sampling.md).
-_MAX_UNIT_THRESHOLD = Fraction(3, 8)
+# step, and by t * 0.3% with 3. This keeps it below 0.05% (journal/backward-sampling.md).
 _BASE_UNIT_THRESHOLD = 1 << ERROR_FRACTION - 4  # times the fourth root of that count
 _NO_ERROR_SHIFT = 32  # above that of any error other than 0
 
@@ -38,7 +38,7 @@ def _compute_threshold(job: Job, counts: TargetCounts) -> int:
     rare_count = min(counts.positive_count, counts.record_count - counts.positive_count)
     scaled_count = _BASE_UNIT_THRESHOLD**4 * job.global_batch_size * rare_count
     unit = math.isqrt(math.isqrt(scaled_count // job.get_training_counts().record_count))
-    max_unit = Fraction(job.optimizer.sampling_threshold or _MAX_UNIT_THRESHOLD)
+    max_unit = Fraction(job.optimizer.sampling_threshold or DEFAULT_SAMPLING_THRESHOLD)
     unit = min(unit, math.floor(max_unit * (1 << ERROR_FRACTION)))
     weight = _get_reference_weight(job, counts)
     return unit * weight // UNIT_SAMPLE_WEIGHT >> compute_weight_shift(job)
