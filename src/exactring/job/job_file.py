@@ -103,9 +103,9 @@ class ModelSection(Spec, frozen=True, kw_only=True):
 
 
 class PilotSection(Spec, frozen=True, kw_only=True):
-    hidden_sizes: Annotated[tuple[EmbeddingSize, ...], Meta(min_length=1, max_length=4)] = (64, 32)
-    embedding_size: Annotated[int, Meta(ge=1, le=16)] = 4
-    max_row_count: Annotated[int, Meta(ge=1, le=65_536)] = 2048
+    hidden_sizes: Annotated[tuple[EmbeddingSize, ...], Meta(min_length=1, max_length=4)] = (32,)
+    embedding_size: Annotated[int, Meta(ge=1, le=16)] = 2
+    max_row_count: Annotated[int, Meta(ge=1, le=65_536)] = 1024
     learning_rate: Decimal | None = None
 
 
