@@ -14,6 +14,7 @@ from exactring.job.hashes import hash_job
 from exactring.job.layout import Layout
 from exactring.kernels.threads import ThreadPool
 from exactring.numerics.model.gradients.keep_probability import estimate_forward_share
+from exactring.numerics.pilot.cost import is_forward_sampling_faster
 from exactring.numerics.pilot.selection import RecordSelector
 from exactring.scoring.float_export import export_float_model
 from tests.support.bundles import train_and_export
@@ -167,3 +168,22 @@ def test_warm_starts_keep_remove_add_and_reshape_the_pilot(bundle, tmp_path):
             assert np.abs(after[name] - before[name]).max() < 2**14 < before[name].std()
         is_copy = '"parent_weights_hash"' not in (bundle / "job.json").read_text()
         assert is_copy == (index == 0)
+
+
+@pytest.mark.parametrize(
+    ("hidden_sizes", "batch_size", "positive_count", "expected"),
+    [
+        ((64, 32), 32_768, 300, False),
+        ((256, 128), 1024, 300, False),
+        ((512, 256), 32_768, 300, True),
+        ((512, 256), 32_768, 2000, False),
+        ((1024, 1024), 512, 300, False),
+        ((1024, 1024), 8192, 300, True),
+        ((1024, 1024), 8192, 5000, False),
+    ],
+)
+def test_only_large_imbalanced_steps_are_faster(hidden_sizes, batch_size, positive_count, expected):
+    options = {"hidden_sizes": hidden_sizes, "global_batch_size": batch_size}
+    job = build_job(numerics_version=3, numeric_column_count=40, **options)
+    job = replace(job, data=replace(job.data, positive_count=positive_count))
+    assert is_forward_sampling_faster(job) == expected
