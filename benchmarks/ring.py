@@ -23,7 +23,7 @@ from exactring.cluster.network.credentials import load_tls_contexts
 from exactring.cluster.worker.allocator import configure_allocator
 from exactring.compat.job_loading import load_job
 from exactring.step.collective import offset_trees
-from exactring.step.collective.plan import Collective
+from exactring.step.collective.plan import CheckMode, Collective
 from exactring.step.dense import waves
 from tests.support.rings import RingWorker, build_members, build_plan
 
@@ -66,6 +66,7 @@ def run_worker(rank, job_path, members, options, credentials, ports, barrier, re
         120.0,
         factor_group_size=options.factor_group_size,
         recompute_fraction=options.recompute_fraction,
+        check_mode=options.check_mode,
     )
     worker.initialize_state(plan)
     if rank == 0 and options.link_mbit:
@@ -138,6 +139,7 @@ def parse_options():
     parser.add_argument("--replicas", default="3", help='a count, or "all"')
     parser.add_argument("--collective", choices=get_args(Collective), default="ring")
     parser.add_argument("--recompute-fraction", type=float, default=1.0)
+    parser.add_argument("--check-mode", choices=get_args(CheckMode), default="auto")
     parser.add_argument("--stripes", type=int, default=offset_trees.MIN_STRIPE_COUNT)
     parser.add_argument("--factor-group-size", type=int, help="machines; 0 sends only sums")
     parser.add_argument("--waves", type=int, default=waves.BACKWARD_WAVE_COUNT)

@@ -22,7 +22,7 @@ from exactring.audit.run_settings import load_run_settings
 from exactring.audit.verify import Verification
 from exactring.cluster.launch.launcher import run_local_cluster
 from exactring.cluster.launch.local_cluster import LocalClusterSettings
-from exactring.cluster.settings import DEFAULT_RECOMPUTE_FRACTION, RunOptions
+from exactring.cluster.settings import RunOptions
 from exactring.cluster.status import Status, check_final_status
 from exactring.compat.dispatch import prepare_dataset
 from exactring.errors import MismatchError
@@ -187,7 +187,7 @@ def replay(
     from_step: int = 0,
     until_step: int | None = None,
     parallel_intervals: int | None = None,
-    recompute_fraction: float = DEFAULT_RECOMPUTE_FRACTION,
+    recompute_fraction: float | None = None,
     dataset: PathName | None = None,
     credentials: PathName | None = None,
     signing_key: PathName | None = None,

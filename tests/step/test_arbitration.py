@@ -1,5 +1,6 @@
 """A wrong value anywhere in a recomputed step fails it on all workers, which name its source."""
 
+import numpy as np
 import pytest
 
 from exactring.numerics.model.statistics import BALANCE_INDEX, LOSS_INDEX
@@ -115,3 +116,35 @@ def test_a_third_holder_outvotes_a_wrong_chunk_digest(is_confirmer, replica_coun
 
     suspects = find_suspects(["c"] * 4, 2, plant_fault, "another hash", replica_count=replica_count)
     assert suspects == ((2,) if replica_count == 3 else ())
+
+
+def miscompute_one_tile(worker):
+    trainer, describe_gradients = worker.trainer, worker.trainer.describe_gradients
+    chunk = worker.ring.list_summed_chunks(worker.rank)[-1]
+
+    def describe_faulty_gradients(layer_index):
+        sums = np.zeros(worker.layout.dense_parameter_count, np.int64)
+        sums[worker.layout.chunk_value_counts[:chunk].sum()] = worker.ring.is_update_complete(1)
+        return describe_gradients(layer_index)._replace(earlier_sums=sums)
+
+    trainer.describe_gradients = describe_faulty_gradients
+
+
+def keep_other_positions(worker):
+    sampler, run_forward = worker.trainer._sampler, worker.trainer._sampler.run_forward
+
+    def run_faulty_forward(step, *arguments):  # the step's number selects the random bits
+        run_forward(step + 100 * (step == FAULTY_STEP), *arguments)
+
+    sampler.run_forward = run_faulty_forward
+
+
+@pytest.mark.parametrize("fault", [SLICE_FAULTS["own"], miscompute_one_tile, keep_other_positions])
+@pytest.mark.parametrize("rank", [0, 1, 4])  # the first and second of a pair, and the third
+def test_a_wrong_value_on_any_machine_of_a_pair_names_it(rank, fault):
+    assert find_suspects(["c"] * 5, rank, fault, "slice differ", check_mode="paired") == (rank,)
+
+
+@pytest.mark.parametrize("fault", [miscompute_one_tile, keep_other_positions])
+def test_a_wrong_tile_or_choice_without_pairs_names_its_worker(fault):
+    assert find_suspects(["c"] * 3, 1, fault, "slice differ", factor_group_size=0) == (1,)

@@ -6,7 +6,7 @@ from pathlib import Path
 from exactring.audit.run_settings import load_run_settings
 from exactring.cluster.launch.launcher import run_local_cluster
 from exactring.cluster.launch.local_cluster import LocalClusterSettings
-from exactring.cluster.settings import DEFAULT_RECOMPUTE_FRACTION, RunOptions
+from exactring.cluster.settings import RunOptions, choose_recompute_fraction
 from exactring.cluster.status import Status
 from exactring.datasets.bundle_files import check_outside_bundles
 from exactring.replay.parallel_intervals import plan_local_intervals
@@ -26,7 +26,7 @@ def replay_bundle(
     parallel_interval_count: int | None = None,
     worker_count: int = 1,
     thread_count: int | None = None,
-    recompute_fraction: float = DEFAULT_RECOMPUTE_FRACTION,
+    recompute_fraction: float | None = None,
     credentials: Path | None = None,
     signing_key_path: Path | None = None,
     run_cluster: Callable[[LocalClusterSettings], Status] = run_local_cluster,
@@ -39,6 +39,7 @@ def replay_bundle(
     """
     check_outside_bundles(run_directory, f"--run-dir {run_directory}")
     signing_key = load_signing_key(signing_key_path)
+    recompute_fraction = choose_recompute_fraction(recompute_fraction, is_replay=True)
     run = load_run_settings(
         bundle_directory,
         RunOptions(until_step=until_step, recompute_fraction=recompute_fraction),

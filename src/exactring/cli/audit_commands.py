@@ -23,7 +23,6 @@ from exactring.cli.data_commands import (
     build_dialect,
 )
 from exactring.cli.output import print_json, print_result, print_table
-from exactring.cluster.settings import DEFAULT_RECOMPUTE_FRACTION
 from exactring.errors import ExactringError, MismatchError
 
 if TYPE_CHECKING:
@@ -157,7 +156,7 @@ def run_replay(
     ] = 0,
     until_step: options.UntilStepOption = None,
     parallel_interval_count: run_options.ParallelIntervalsOption = None,
-    recompute_fraction: run_options.RecomputeFractionOption = DEFAULT_RECOMPUTE_FRACTION,
+    recompute_fraction: run_options.RecomputeFractionOption = None,
     signing_key_path: options.SigningKeyOption = None,
     credentials: options.CredentialsOption = None,
     as_json: options.JsonOption = False,

@@ -19,11 +19,11 @@ from exactring.cluster.network.addresses import (
 )
 from exactring.cluster.settings import (
     DEFAULT_BACKUP_INTERVAL_S,
-    DEFAULT_RECOMPUTE_FRACTION,
     BundleOutput,
     CoordinatorSettings,
     RunOptions,
     WorkerSettings,
+    choose_recompute_fraction,
 )
 from exactring.errors import ExactringError, InputError
 from exactring.system.resources import choose_worker_threads
@@ -50,7 +50,8 @@ def run_train(
     backup_interval_s: run_options.BackupIntervalOption = DEFAULT_BACKUP_INTERVAL_S,
     collective: run_options.CollectiveOption = None,
     is_flat_ring: run_options.FlatRingOption = False,
-    recompute_fraction: run_options.RecomputeFractionOption = DEFAULT_RECOMPUTE_FRACTION,
+    recompute_fraction: run_options.RecomputeFractionOption = None,
+    check_mode: run_options.CheckModeOption = RunOptions.check_mode,
     validation_inputs: Annotated[
         list[Path] | None,
         Option("--validate", metavar="FILE", help="Evaluate saved steps on this file; repeatable."),
@@ -74,7 +75,8 @@ def run_train(
         backup_path=backup_path,
         backup_interval_s=backup_interval_s,
         collective=run_options.choose_collective(collective, is_flat_ring),
-        recompute_fraction=recompute_fraction,
+        recompute_fraction=choose_recompute_fraction(recompute_fraction, is_replay=False),
+        check_mode=check_mode,
     )
     settings = LocalClusterSettings(
         run=load_run_settings(job, execution, run_directory, dataset=dataset),
@@ -131,7 +133,8 @@ def run_coordinator(
     ] = None,
     collective: run_options.CollectiveOption = None,
     is_flat_ring: run_options.FlatRingOption = False,
-    recompute_fraction: run_options.RecomputeFractionOption = DEFAULT_RECOMPUTE_FRACTION,
+    recompute_fraction: run_options.RecomputeFractionOption = None,
+    check_mode: run_options.CheckModeOption = RunOptions.check_mode,
     from_step: Annotated[
         int | None, Option("--from-step", min=0, help="Replay a bundle from this archive step.")
     ] = None,
@@ -200,7 +203,8 @@ def run_coordinator(
         backup_interval_s=backup_interval_s,
         retire_after_s=retire_after_s,
         collective=run_options.choose_collective(collective, is_flat_ring),
-        recompute_fraction=recompute_fraction,
+        recompute_fraction=choose_recompute_fraction(recompute_fraction, is_replay),
+        check_mode=check_mode,
     )
     replay_from_step = (from_step or 0) if is_replay else None
     with reclassify_disk_faults():

@@ -10,7 +10,7 @@ from exactring.cli.output import print_result
 from exactring.cluster.consensus.stable_voters import REQUIRED_STABLE_COUNT
 from exactring.cluster.launch.local_cluster import MAX_WORKER_COUNT, choose_machine_count
 from exactring.cluster.run_checks import check_range
-from exactring.cluster.settings import DEFAULT_RECOMPUTE_FRACTION
+from exactring.cluster.settings import choose_recompute_fraction
 
 if TYPE_CHECKING:
     from exactring.job.spec import Job
@@ -60,7 +60,7 @@ def run_plan(
         ),
     ] = None,
     target_worker_count: options.TargetWorkersOption = None,
-    recompute_fraction: run_options.RecomputeFractionOption = DEFAULT_RECOMPUTE_FRACTION,
+    recompute_fraction: run_options.RecomputeFractionOption = None,
     as_json: options.JsonOption = False,
 ) -> None:
     """Validate a job, and estimate its memory, disk, traffic and step time."""
@@ -79,6 +79,7 @@ def run_plan(
     from exactring.numerics.optimizers.coefficients import check_min_codes
     from exactring.saved_state.bundle import is_bundle
 
+    recompute_fraction = choose_recompute_fraction(recompute_fraction, is_replay=False)
     check_range("recompute_fraction", recompute_fraction, 0.0, 1)
     job, _ = load_job_or_bundle(job_path)
     layout = Layout(job)

@@ -10,7 +10,7 @@ from typer import Option
 from exactring.cluster.launch.local_cluster import MAX_WORKER_COUNT, MIN_MACHINE_COUNT
 from exactring.cluster.settings import DEFAULT_FAILURE_TIMEOUT_S, RunOptions
 from exactring.errors import InputError
-from exactring.step.collective.plan import Collective
+from exactring.step.collective.plan import CheckMode, Collective
 
 MachinesOption = Annotated[
     int | None,
@@ -63,10 +63,19 @@ BackupIntervalOption = Annotated[
     float, Option("--backup-interval", metavar="SECONDS", help="Seconds between backups.")
 ]
 RecomputeFractionOption = Annotated[
-    float,
+    float | None,
     Option(
         "--recompute-fraction",
-        help="The share of the steps in which a second machine recomputes all rows, not a few.",
+        help="The share of the steps in which a second machine recomputes all rows, not a few. "
+        "By default 1, and 0 in a replay, which recomputes only a step that differs.",
+    ),
+]
+CheckModeOption = Annotated[
+    CheckMode,
+    Option(
+        "--check-mode",
+        help="Whether a second machine recomputes a slice while its sums travel, or pairs of "
+        "machines run one slice and each send half of its sums. The hashes are the same.",
     ),
 ]
 ParallelIntervalsOption = Annotated[

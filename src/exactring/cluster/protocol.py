@@ -8,7 +8,7 @@ from msgspec import Meta, Struct
 
 from exactring.cluster.settings import ArchiveSchedule
 from exactring.job.spec import Job, RowMap
-from exactring.step.collective.plan import Collective
+from exactring.step.collective.plan import CheckMode, Collective
 from exactring.storage.commit_defects import CommitDefect
 from exactring.storage.commit_record import (
     CommitRecord,
@@ -240,6 +240,7 @@ class Plan(Struct, frozen=True, kw_only=True):
     detours: tuple[Detour, ...] = ()
     recompute_fraction: float = 0.0  # of the steps, in which a second machine checks each slice
     recomputed_steps: tuple[int, ...] = ()  # further such steps
+    check_mode: CheckMode = "auto"
     failed_check_count: int = 0  # when it changes, workers replace their weights and buffers
 
 

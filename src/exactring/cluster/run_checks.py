@@ -8,7 +8,7 @@ from exactring.errors import InputError
 from exactring.job.revision import describe_refusal, list_changed_settings
 from exactring.job.spec import Job
 from exactring.object_store import parse_path
-from exactring.step.collective.plan import Collective
+from exactring.step.collective.plan import CheckMode, Collective
 from exactring.storage.commit_record import CommitRecord
 
 MIN_FAILURE_TIMEOUT_S = 0.25  # the leader checks heartbeats every 50 ms
@@ -84,10 +84,12 @@ def check_run_settings(run: RunSettings) -> None:
     ):
         if value is not None:
             check_range(name, value, minimum, maximum)
-    if options.collective not in get_args(Collective):
-        raise InputError(
-            f"collective = {options.collective!r} must be one of {get_args(Collective)}"
-        )
+    for name, choice, choices in (
+        ("collective", options.collective, get_args(Collective)),
+        ("check_mode", options.check_mode, get_args(CheckMode)),
+    ):
+        if choice not in choices:
+            raise InputError(f"{name} = {choice!r} must be one of {choices}")
     for path in filter(None, (run.paths.dataset, run.paths.warm_start, options.backup_path)):
         encode_path(path)
     prove_bounds(run.job, Layout(run.job))

@@ -8,7 +8,7 @@ from typing import Literal
 from exactring.datasets.package import Package
 from exactring.job.hashes import hash_job_settings
 from exactring.job.spec import Job, JobPaths, hash_json
-from exactring.step.collective.plan import Collective
+from exactring.step.collective.plan import CheckMode, Collective
 from exactring.storage.blob_store import BlobStore, open_run_blobs
 from exactring.storage.commit_record import CheckpointId
 from exactring.storage.ledger.entry import LedgerEntry
@@ -48,6 +48,9 @@ class RunOptions:
     collective: Collective = "ring"
     # The share of the steps whose rows a second machine recomputes.
     recompute_fraction: float = DEFAULT_RECOMPUTE_FRACTION
+    # "auto" chooses by a cost model with fixed rates. Force "paired", which sends half of the sums,
+    # on a slow network, and "overlapped" on machines of unequal speed (journal/checked-step.md).
+    check_mode: CheckMode = "auto"
 
     def count_replicas(self, machine_count: int, holder_count: int) -> int:
         """Return the copies of a chunk that holder_count workers or disks keep."""
@@ -189,3 +192,10 @@ class WorkerSettings:
     max_cache_bytes: int | None = None  # for dataset shards; None: half of the free disk space
     credentials: Path | None = None
     exit_when_done: bool = False
+
+
+def choose_recompute_fraction(fraction: float | None, is_replay: bool) -> float:
+    """A replay is itself the second computation, and repeats a step that differs with checks."""
+    if fraction is not None:
+        return fraction
+    return 0.0 if is_replay else DEFAULT_RECOMPUTE_FRACTION

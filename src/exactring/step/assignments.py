@@ -22,6 +22,8 @@ def decode_assignment(row: Int64Array) -> Assignment:
 
 
 class SliceAssigner:
+    """A worker *reports* its slice, unless it is the second or third of a pair."""
+
     def __init__(
         self,
         members: Sequence[RingMember],
@@ -30,29 +32,40 @@ class SliceAssigner:
         slice_sizes: Sequence[int],
     ) -> None:
         """slice_sizes are as in WorkSplit.restore_shares."""
-        thread_counts = np.array([member.thread_count * member.computes for member in members])
-        self._checker_thread_counts = thread_counts * [member.checks_only for member in members]
-        self._split = WorkSplit(thread_counts - self._checker_thread_counts, sample_count)
-        self._split.restore_shares(np.array(slice_sizes, np.int64))
+        self._is_paired, self._reporters = groups.is_paired, np.arange(len(members))
         self._group_ranks = [groups.list_ranks(group) for group in range(groups.group_count)]
+        thread_counts = np.array([member.thread_count * member.computes for member in members])
+        checks_only = [member.checks_only and not groups.is_paired for member in members]
+        self._checker_thread_counts = thread_counts * checks_only
+        for ranks in self._group_ranks if groups.is_paired else ():
+            self._reporters[ranks], thread_counts[ranks] = ranks[0], thread_counts[ranks].min()
+        self._is_reporter = self._reporters == np.arange(len(members))
+        thread_counts = thread_counts * self._is_reporter - self._checker_thread_counts
+        self._split = WorkSplit(thread_counts, sample_count)
+        self._split.restore_shares(np.array(slice_sizes, np.int64))
 
     def list_assignments(self) -> Int64Array:
         """Return a row for decode_assignment for each rank."""
         return self.add_checks(self._split.list_slices())
 
     def add_checks(self, slices: Int64Array) -> Int64Array:
-        """Cut the slices of each group among the next group, in the ratio of its shares."""
-        checks, groups = np.zeros_like(slices), self._group_ranks
+        """Give a group's slices to all its workers, or cut them among the next group by share."""
+        table, groups = np.hstack([slices, np.zeros_like(slices)]), self._group_ranks
         shares = self._split.get_shares(self._checker_thread_counts)
         for owners, checkers in zip(groups, groups[1:] + groups[:1], strict=True):
-            positions = range(slices[owners[0], 0], slices[owners[-1], 1])
-            checks[checkers] = cut_positions(positions, shares[checkers])
-        return np.hstack([slices, checks])
+            start, stop = slices[owners[0], 0], slices[owners[-1], 1]
+            if self._is_paired:
+                table[owners, :2] = start, stop
+            else:
+                table[checkers, 2:] = cut_positions(range(start, stop), shares[checkers])
+        return table
 
     def review_reports(self, table: Int64Array) -> tuple[Int64Array, Int64Array]:
         """Return all SliceReports as one row, with the OR of the flags, and new assignments."""
         sample_counts, _, busy_times_us, flags = table.T
-        self._split.record_times(sample_counts, busy_times_us)
-        combined = table.sum(axis=0)  # the digests wrap modulo 2**64
+        longest_times_us = np.zeros_like(busy_times_us)
+        np.maximum.at(longest_times_us, self._reporters, busy_times_us)
+        self._split.record_times(sample_counts, longest_times_us)
+        combined = table[self._is_reporter].sum(axis=0)  # the digests wrap modulo 2**64
         combined[-1] = np.bitwise_or.reduce(flags)
         return combined[None], self.list_assignments()

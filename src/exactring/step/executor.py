@@ -24,7 +24,6 @@ from exactring.kernels.threads import ThreadPool
 from exactring.numerics.held_state import HeldState
 from exactring.numerics.model.compute_weights import ComputeWeights
 from exactring.numerics.model.forward import ALL_UNITS
-from exactring.numerics.model.gradients.keep_probability import estimate_backward_share
 from exactring.numerics.model.statistics import DENSE_TOTAL_INDEX
 from exactring.numerics.slice_trainer import SliceTrainer
 from exactring.numerics.weights_hash import WeightsDigest
@@ -41,9 +40,10 @@ from exactring.step.context import (
     get_layer_event,
 )
 from exactring.step.dense.flow import DenseFlow
-from exactring.step.factors.tiling import choose_plan_tiling, describe_cluster
+from exactring.step.factors.tiling import describe_cluster
 from exactring.step.holder_checks import HolderChecks
 from exactring.step.in_flight import InFlightStep
+from exactring.step.pairs import choose_step_tiling
 from exactring.step.recomputation import form_check_groups
 from exactring.step.reports import SliceReport
 from exactring.step.row_checks import RowChecks
@@ -117,10 +117,10 @@ class StepExecutor:
         self._dataflow = dataflow = Dataflow(pool, thread_count, lambda: self._links.interrupt())
         self._links = Links(endpoint, plan, rank, dataflow)
         self.waits = dataflow.waits
-        row_count = int(trainer.job.global_batch_size * estimate_backward_share(trainer.job))
-        self._tiling = tiling = choose_plan_tiling(plan, layout, row_count)
+        self._tiling = tiling = choose_step_tiling(plan, trainer.job, layout)
         routes = compute_routes(plan, rank, tiling, layout.dense_chunk_count)
-        groups, parts = form_check_groups(plan.members), (weights, trainer, held_state, pool)
+        groups = form_check_groups(plan.members, tiling.is_paired)
+        parts = weights, trainer, held_state, pool
         self.context = context = RingContext(
             plan, rank, layout, routes, groups, *parts, dataflow, self._links
         )
@@ -188,7 +188,9 @@ class StepExecutor:
 
     def list_summed_chunks(self, rank: int) -> Int64Array:
         """Return the dense chunks whose sums rank computes, unless it computes any from factors."""
-        return _NO_VALUES if self._has_factors else np.arange(self.context.layout.dense_chunk_count)
+        routes = compute_routes(self.context.plan, rank, self._tiling, 0)
+        is_summed = routes.computes_sums[: self.context.layout.dense_chunk_count]
+        return np.flatnonzero(is_summed & (not self._has_factors))
 
     def connect(self) -> None:
         with self._call_lock:
@@ -324,6 +326,8 @@ class StepExecutor:
         """Take what the next forward pass overwrites."""
         assert self._step is not None
         self._step.statistics = self.context.trainer.get_statistics()
+        if self._tiling.is_paired:
+            self._step.checked_statistics = self._step.statistics
 
     def _await_check(self) -> None:
         if self._step and self._step.check:
@@ -377,7 +381,9 @@ class StepExecutor:
     def _summarize_step(self) -> Summary:
         context, records, previous = self.context, self.context.records, self._previous_records
         assert self._step is not None
-        self._updated_step, statistics = self._step.number, self._step.statistics
+        self._updated_step = self._step.number
+        terms = self._confirmation.build_terms(self._step.statistics, is_confirming=False)
+        statistics = self._confirmation.split_terms(terms)[0][0]  # zero unless it reports them
         checksums = StepChecksums(
             sum(records.gradient_checksums),
             sum(records.reported_total_checksums),
@@ -390,7 +396,6 @@ class StepExecutor:
             self._row_checks.mismatch_count,
             self._holder_checks.compute_checksum(),
         )
-        terms = self._confirmation.build_terms(statistics, is_confirming=False)
         return Summary(
             np.concatenate([checksums.encode(), terms]),
             self._create_report().encode(),
@@ -430,8 +435,8 @@ class StepExecutor:
 def _pair_holder_only_workers(plan: RingPlan, rank: int) -> tuple[list[int], list[int]]:
     """Return the ranks from which and to which rank gets a READY frame in each step.
 
-    Every total depends on every computing worker. With these frames it depends on the others too,
-    so no holder applies a step before all workers have entered it.
+    Without pairs, every total depends on every computing worker. With these frames it depends on
+    the others too, so no holder applies a step before all workers have entered it.
     """
     computing = [index for index, member in enumerate(plan.members) if member.computes]
     holder_only = [index for index, member in enumerate(plan.members) if not member.computes]

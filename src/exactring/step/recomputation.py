@@ -21,6 +21,7 @@ _MIN_LOAD_GAIN = 1.03  # for which the workers are cut into more groups
 class CheckGroups(NamedTuple):
     indices: Int64Array  # by rank, ascending; NO_GROUP for a worker that does not compute
     group_count: int
+    is_paired: bool = False  # the workers of a group all run its positions; see pairs.py
 
     def list_ranks(self, group: int) -> Int64Array:
         return np.flatnonzero(self.indices == group % self.group_count)
@@ -32,6 +33,11 @@ class CheckGroups(NamedTuple):
         they are, so that equal errors of one machine in its slice and in its check do not cancel.
         """
         group = int(self.indices[rank])
+        if self.is_paired:  # the first worker reports, and each of the others must agree with it
+            ranks = self.list_ranks(group).tolist()
+            if rank == ranks[0]:
+                return np.array([1, (group + 1) * (len(ranks) - 1)]), np.array([0, 0])
+            return np.array([0, 0]), np.array([rank == ranks[1], group + 1])
         return np.array([1, group]), np.array([1, (group - 1) % self.group_count])
 
 
@@ -48,9 +54,12 @@ def add_checking_holders(members: Sequence[RingMember]) -> tuple[RingMember, ...
     )
 
 
-def form_check_groups(members: tuple[RingMember, ...]) -> CheckGroups:
+def form_check_groups(members: tuple[RingMember, ...], is_paired: bool = False) -> CheckGroups:
     """Return the fewest groups that balance the work. On a lone machine, workers form them."""
     topology = Topology(members)
+    if is_paired:
+        count = topology.machine_count // 2
+        return CheckGroups(topology.find_groups(count, topology.machines), count, is_paired)
     if topology.machine_count == 1:
         topology = Topology(members, is_flat=True)
     machines = topology.machines[topology.ranks]

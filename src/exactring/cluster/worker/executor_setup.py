@@ -37,6 +37,7 @@ def build_ring_plan(plan: Plan) -> RingPlan:
         link_timeout_s=plan.failure_timeout_s,
         recompute_fraction=plan.recompute_fraction,
         recomputed_steps=recomputed_steps,
+        check_mode=plan.check_mode,
     )
 
 

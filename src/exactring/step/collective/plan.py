@@ -7,6 +7,7 @@ if TYPE_CHECKING:  # the command line imports Collective, and starts faster with
     from exactring.job.arrays import Int32Array
 
 Collective = Literal["ring", "direct", "flat-ring"]
+CheckMode = Literal["auto", "overlapped", "paired"]
 _MAX_THREADED_MEMBER_COUNT = 3
 
 
@@ -31,6 +32,7 @@ class RingPlan(NamedTuple):
     factor_group_size: int | None = None
     recompute_fraction: float = 0.0  # of the steps, in which a second machine checks each slice
     recomputed_steps: frozenset[int] = frozenset()  # further such steps
+    check_mode: CheckMode = "auto"
 
     def is_recomputed(self, step: int) -> bool:
         fraction = self.recompute_fraction

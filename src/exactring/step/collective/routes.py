@@ -14,7 +14,7 @@ from numpy.typing import NDArray
 from exactring.job.arrays import Int64Array
 from exactring.step.collective.offset_trees import OffsetTrees, build_offset_trees
 from exactring.step.collective.plan import RingPlan
-from exactring.step.collective.topology import NO_TILE, Tiling, Topology
+from exactring.step.collective.topology import NO_TILE, TILE_POSITION_COUNT, Tiling, Topology
 
 MACHINE_GROUP_SIZE = 8  # the most holders to which a root sends directly
 # Differences are much smaller than sums, so they need fewer links, and fewer stripes save frames.
@@ -153,14 +153,14 @@ def _describe_group_tier(
     def find_workers(position: int) -> Int64Array:
         return topology.find_tile_workers(group_count, positions, position)
 
-    return _Tier(
-        build_offset_trees(plan.collective, group_count),
-        _assign_stripes(roots),
-        group,
-        topology.find_groups(group_count, topology.machines[roots]),
-        (tiling.positions != NO_TILE) & (find_workers(group) == rank),
-        find_workers,
-    )
+    trees, stripes = build_offset_trees(plan.collective, group_count), _assign_stripes(roots)
+    root_groups = topology.find_groups(group_count, topology.machines[roots])
+    for side in range(2 * tiling.is_paired):  # the sides of the pairs have separate links
+        chunks = np.flatnonzero(2 * tiling.positions // TILE_POSITION_COUNT == side)
+        if 0 < 2 * len(chunks) * (group_count - 1) <= _MAX_BALANCED_HOP_COUNT:
+            stripes[chunks] = _balance_stripes(trees, root_groups[chunks])
+    takes_part = (tiling.positions != NO_TILE) & (find_workers(group) == rank)
+    return _Tier(trees, stripes, group, root_groups, takes_part, find_workers)
 
 
 def _assign_stripes(roots: Int64Array) -> Int64Array:
@@ -269,7 +269,7 @@ def compute_routes(
     gather_stripe_count = len(stripes[:striped_count]) // _CHUNKS_PER_GATHER_STRIPE
     if is_tile.any():
         stripes[~is_tile] = 0  # the few other chunks are small, and should share their frames
-    gather_stripes = stripes % max(gather_stripe_count, 1 if is_tile.any() else 2)
+    gather_stripes = stripes % max(gather_stripe_count, 1 + (tiling.is_paired or not is_tile.any()))
 
     # An owner that holds nothing gets the differences from the reporter.
     is_proxied, first_stage = ~has_computing_holder, np.zeros_like(owners)

@@ -23,6 +23,7 @@ class Tiling(NamedTuple):
     positions: Int64Array  # per chunk; NO_TILE if every worker computes its own sums
     subgroup_size: int = 1  # in machines; factor_routes.py explains these two
     collects_factors: bool = False
+    is_paired: bool = False  # a group's machines run the same slice, so they need no factors
 
 
 def count_max_parts(machine_count: int, group_count: int) -> int:

@@ -11,7 +11,7 @@ from exactring.job.arrays import Bytes, Int64Array
 from exactring.job.layout import CHUNK_VALUE_COUNT
 from exactring.step.codec.packing import compute_packed_limit
 from exactring.step.collective.dataflow import Graph
-from exactring.step.collective.routes import NO_PEER, Hops, Mask, Phase
+from exactring.step.collective.routes import NO_PEER, Hops, Phase
 from exactring.step.collective.topology import NO_TILE, Tiling
 from exactring.step.context import PEERS_READY, WEIGHTS_UNUSED, RingContext, get_layer_event
 from exactring.step.dense.frame_coalescer import FrameCoalescer
@@ -69,13 +69,6 @@ class _Task(NamedTuple):
     update_count: int
 
 
-def _omit_chunks(phase: Phase, is_omitted: Mask) -> Phase:
-    return Phase._make(
-        [Hops(np.where(is_omitted, NO_PEER, peers), stages) for peers, stages in hops_list]
-        for hops_list in phase
-    )
-
-
 class DenseFlow:
     def __init__(self, context: RingContext, tiling: Tiling, is_recomputed: bool) -> None:
         self._context, self._tiling, layout = context, tiling, context.layout
@@ -85,7 +78,10 @@ class DenseFlow:
         tensor_layers = np.array([tensor.layer_index for tensor in layout.tensors])
         self._layers = tensor_layers[layout.chunk_table[: layout.dense_chunk_count, 0]].tolist()
         self._value_counts = layout.chunk_value_counts[: layout.dense_chunk_count].tolist()
-        self._is_tile = (tiling.positions != NO_TILE).tolist()
+        self._is_tile = ((tiling.positions != NO_TILE) & (not tiling.is_paired)).tolist()
+        # In a single pair, a holder that computes has the whole batch, and so needs no total.
+        computes = np.array([member.computes for member in context.plan.members])
+        self._has_whole_batch = computes & (tiling.is_paired and tiling.group_count == 1)
         self._replicates_factors = choose_factor_replicated_chunks(
             context.plan, layout, context.trainer.job
         )
@@ -113,7 +109,7 @@ class DenseFlow:
             self._factors.add_tasks()
         phases = (
             routes.reduce,
-            _omit_chunks(routes.replicate, self._replicates_factors),
+            self._omit_local_totals(routes.replicate),
             routes.gather,
         )
         outgoing = {
@@ -131,6 +127,16 @@ class DenseFlow:
         for kind, frames in outgoing.items():
             self._add_senders(kind, frames)
         return coalescer.sources, coalescer.targets
+
+    def _omit_local_totals(self, phase: Phase) -> Phase:
+        def omit_hops(hops: Hops, receivers: Int64Array | int) -> Hops:
+            is_omitted = self._replicates_factors | self._has_whole_batch[receivers]
+            return Hops(np.where(is_omitted, NO_PEER, hops.peers), hops.stages)
+
+        return Phase(
+            [omit_hops(hops, self._context.rank) for hops in phase.incoming],
+            [omit_hops(hops, hops.peers) for hops in phase.outgoing],
+        )
 
     def _list_frames(self, kind: Kind, hops_list: list[Hops]) -> list[_Frame]:
         """Both ends of a link derive the same frames: one per stage and wave, up to a size."""
@@ -193,9 +199,13 @@ class DenseFlow:
             if is_root and routes.is_holder[chunk]:
                 actions |= self._choose_update_actions(chunk)
             tasks.append((_TaskKey(Kind.DENSE_PARTIAL, is_tile, inputs, priority), actions))
-        elif self._replicates_factors[chunk] and routes.is_holder[chunk]:
-            key = _TaskKey(Kind.DENSE_TOTAL, True, (), (_PRIORITY, wave, True))
-            tasks.append((key, Action.COMPUTE_GRADIENTS | self._choose_update_actions(chunk)))
+        elif routes.is_holder[chunk] and (Kind.DENSE_TOTAL, chunk) not in self._incoming:
+            from_factors = bool(self._replicates_factors[chunk])
+            key = _TaskKey(Kind.DENSE_TOTAL, from_factors, (PEERS_READY,), (_PRIORITY, wave, True))
+            actions = Action.PACK_SUMS * ((Kind.DENSE_TOTAL, chunk) in self._stages)
+            tasks.append(
+                (key, actions | Action.COMPUTE_GRADIENTS | self._choose_update_actions(chunk))
+            )
         if inputs := self._list_events(Kind.DENSE_TOTAL, chunk):
             key = _TaskKey(Kind.DENSE_TOTAL, False, inputs, (_PRIORITY, wave, True))
             tasks.append((key, self._choose_update_actions(chunk)))
@@ -223,7 +233,9 @@ class DenseFlow:
         return self._coalescer.list_events(self._incoming.get((kind, chunk), ()))
 
     def _get_sum_kind(self, chunk: int) -> Kind:
-        return Kind.DENSE_TOTAL if self._context.routes.is_root[chunk] else Kind.DENSE_PARTIAL
+        routes = self._context.routes
+        is_partial = routes.computes_sums[chunk] and not routes.is_root[chunk]
+        return Kind.DENSE_PARTIAL if is_partial else Kind.DENSE_TOTAL
 
     def _choose_update_actions(self, chunk: int) -> int:
         routes = self._context.routes
@@ -273,7 +285,7 @@ class DenseFlow:
         layer_index, inputs = layout.layer_count, key.inputs
         if key.computes_tiles:
             inputs = (FACTORS_READY, *inputs)
-        elif key.kind == Kind.DENSE_PARTIAL:
+        elif (actions & Action.COMPUTE_GRADIENTS).any():
             layer_index = min(self._layers[chunk] for chunk, _ in members)
             inputs = (get_layer_event(layer_index), *inputs)
         hashed = tuple(np.flatnonzero(actions & a) for a in (Action.REPORT, Action.CONFIRM))

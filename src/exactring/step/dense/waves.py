@@ -39,7 +39,8 @@ def assign_waves(job: Job, layout: Layout, cluster: ClusterShape, tiling: Tiling
     product_count //= cluster.worker_count * cluster.thread_count
     count = min(MAX_FORWARD_WAVE_COUNT, product_count // MIN_FORWARD_WAVE_PRODUCT_COUNT)
     has_early_blocks = job.optimizer.backward_sampling and len(job.model.hidden_sizes) > 1
-    if has_early_blocks and cluster.worker_count > 1 and count > 1:
+    sends_sums = tiling.group_count > 1 if tiling.is_paired else cluster.worker_count > 1
+    if has_early_blocks and sends_sums and count > 1:
         return _follow_forward_pass(job, layout, count)
     return Waves(_follow_backward_pass(layout, cluster, tiling), [])
 
@@ -65,7 +66,7 @@ def _follow_backward_pass(layout: Layout, cluster: ClusterShape, tiling: Tiling)
     sizes = layout.chunk_value_counts[: layout.dense_chunk_count]
     positions, total = tiling.positions[: len(sizes)], int(sizes.sum())
     min_size = max(_MIN_WAVE_VALUE_COUNT, cluster.thread_count * _MIN_WAVE_VALUES_PER_THREAD)
-    if (positions == NO_TILE).all():
+    if tiling.is_paired or (positions == NO_TILE).all():
         count = min(BACKWARD_WAVE_COUNT, -(-total // min_size))
         waves = (total - sizes.cumsum()) * count // total
     else:

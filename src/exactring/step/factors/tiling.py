@@ -38,7 +38,7 @@ _MIN_COLLECTING_GROUP_SIZE = 8  # collecting is one more hop too
 # Nanoseconds. Only their ratios matter.
 _SUM_NS = 1.2  # to write, checksum, pack and unpack one sum
 _FACTOR_NS = 0.35  # to pack or unpack, and checksum, one factor value
-_PRODUCT_NS = 2 / 560
+PRODUCT_NS = 2 / 560
 LOCAL_BYTE_NS = 0.6  # on the two workers' task threads
 _LOCAL_FRAME_NS = 60_000
 _REPLICA_BYTE_NS = 4.0  # from a lone computing worker to holders on other hosts
@@ -74,6 +74,7 @@ class TilingCost(NamedTuple):
     sum_load: Load
     sum_count: float  # that a worker computes and packs
     factor_count: float  # that a worker unpacks
+    idle_ns: float  # the part of time_ns in which the cores wait for the network
 
 
 def describe_cluster(plan: RingPlan) -> ClusterShape:
@@ -119,7 +120,7 @@ def choose_factor_replicated_chunks(plan: RingPlan, layout: Layout, job: Job) ->
         factor_count = row_count * (matrix.row_count + matrix.column_count)
         total_ns = value_count * (_SUM_NS / 2 / thread_count + PACKED_SUM_BYTES * byte_ns)
         factor_ns = factor_count * (2 * _FACTOR_NS / thread_count + PACKED_FACTOR_BYTES * byte_ns)
-        factor_ns += value_count * row_count * _PRODUCT_NS / thread_count
+        factor_ns += value_count * row_count * PRODUCT_NS / thread_count
         replicates_factors[chunks] = factor_ns < total_ns or plan.factor_group_size is not None
         saved_ns += max(0.0, total_ns - factor_ns)
     return replicates_factors & (saved_ns > _EXCHANGE_NS or plan.factor_group_size is not None)
@@ -237,17 +238,23 @@ def estimate_cost(
         tile_values = max(tile_values, parts.value_count / part_count)
         factor_count = max(factor_count, group_rows * float(parts.count_columns(part_count).mean()))
         product_count = max(product_count, group_rows * int(parts.count_values(part_count).max()))
-    sum_count = untiled_count + tile_values
+    sum_count, factor_count = untiled_count + tile_values, factor_count * (not tiling.is_paired)
     time_ns = (sum_count * _SUM_NS + factor_count * _FACTOR_NS) / cluster.thread_count
     local_bytes = PACKED_SUM_BYTES * untiled_count + PACKED_FACTOR_BYTES * factor_count
     time_ns += local_bytes * LOCAL_BYTE_NS * (cluster.machine_size > 1)
-    time_ns += estimate_network_ns(layout, cluster, row_count, tiling, factor_load, sum_load)
+    network_ns = estimate_network_ns(layout, cluster, row_count, tiling, factor_load, sum_load)
+    busy_ns = sum(
+        load.machine_bytes * CORE_BYTE_NS + load.frame_count * CORE_FRAME_NS
+        for load in (factor_load, sum_load)
+    ) / (cluster.machine_size * cluster.thread_count)
+    idle_ns = 0.0 if cluster.is_one_host else max(0.0, network_ns - busy_ns)
+    time_ns += network_ns
     if parts.tile_count:
         # The products themselves cost the same, but for the worker with the most tiles.
         product_count -= parts.value_count * row_count / cluster.worker_count
-        time_ns += product_count * _PRODUCT_NS / cluster.thread_count + _EXCHANGE_NS
+        time_ns += product_count * PRODUCT_NS / cluster.thread_count + _EXCHANGE_NS
         time_ns += (cluster.machine_size - 1) * _LOCAL_FRAME_NS * (1 + tiling.collects_factors)
-    return TilingCost(tiling, time_ns, factor_load, sum_load, sum_count, factor_count)
+    return TilingCost(tiling, time_ns, factor_load, sum_load, sum_count, factor_count, idle_ns)
 
 
 def estimate_network_ns(
@@ -272,7 +279,8 @@ def estimate_network_ns(
     # tiles are in one or two waves, so with factors from other machines all waves end together.
     if row_count < layout.global_batch_size and not factors.hop_count:
         product_count = layout.global_batch_size * layout.dense_parameter_count
-        forward_ns = product_count * _PRODUCT_NS / cluster.machine_count / core_count
+        product_count *= 1 + tiling.is_paired
+        forward_ns = product_count * PRODUCT_NS / cluster.machine_count / core_count
         idle_ns = sum_ns - sums.machine_bytes * core_byte_ns
         sum_ns -= min(forward_ns, _HIDDEN_WIRE_SHARE * idle_ns)
     # The workers of a machine send their frames in parallel, but share its network stack.

@@ -73,7 +73,7 @@ def estimate_factor_load(
     parts: TileParts, tiling: Tiling, machine_count: int, row_count: int
 ) -> Load:
     """row_count samples run backward in a step, equally many on each machine."""
-    if not parts.tile_count:
+    if not parts.tile_count or tiling.is_paired:
         return Load()
     column_bytes = PACKED_FACTOR_BYTES * row_count / machine_count
     loads = [
@@ -116,6 +116,8 @@ def estimate_sum_load(
     Its hops are those of the partial sums of the tiles, or of all chunks if there are no tiles.
     """
     value_count, group_count = layout.dense_parameter_count, tiling.group_count
+    if tiling.is_paired and group_count == 1:  # each holder computes its totals itself
+        return Load()
     other_count = layout.dense_chunk_count - parts.tile_count
     other_values = value_count - parts.value_count
     rings = _estimate_ring_load(machine_count, other_values, other_count, not parts.tile_count)
@@ -140,7 +142,7 @@ def estimate_sum_load(
     # Roots are dealt in whole chunks and at random, so the busiest machine is above the mean.
     excess_values = _EXCESS_DEVIATIONS * math.sqrt(machine_values * int(sizes.max()))
     if parts.tile_count:  # the other chunks share one tree, whose root has two children a hop
-        other_size = int(sizes[tiling.positions[: len(sizes)] == NO_TILE].max())
+        other_size = int(sizes[tiling.positions[: len(sizes)] == NO_TILE].max(initial=0))
         excess_values += 2 * rings.hop_count * other_size
     excess_bytes = PACKED_SUM_BYTES * excess_values * (1 - copy_count / machine_count)
     replicas = Load(

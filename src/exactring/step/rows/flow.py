@@ -72,6 +72,10 @@ class SparseFlow:
         # By level, and there by peer; this worker's own share is under its rank.
         self._requests_up: list[dict[int, SparseRows]] = [{} for _ in self._levels]
         self._requests_down: list[dict[int, SparseRows]] = [{} for _ in self._levels]
+        self._summed_chunks: Mask | None = None  # the share of one machine of a pair
+        if (groups := context.check_groups).is_paired and context.computes:
+            ranks = groups.list_ranks(groups.indices[context.rank])
+            self._summed_chunks = np.resize(ranks, len(routes.owned_chunks)) == context.rank
         self._copy_count = sum(member.computes for member in context.plan.members)
 
     def start_collective(self, request: RowRequest | None) -> None:
@@ -165,6 +169,8 @@ class SparseFlow:
                 if self._checksum_stored_rows() != self._stored_checksum:
                     raise CorruptionError("the fetched embedding rows changed before their use")
                 sums = row_requests.restore_row_numbers(context.layout, self._stored_request, sums)
+            if self._summed_chunks is not None:
+                sums = self._codec.select(sums, self._summed_chunks)
         if self._fetches:
             requests = SparseRows(self._request.rows, np.ones_like(self._request.rows))
         context.records.gradient_checksums.append(self._codec.compute_checksum(sums))

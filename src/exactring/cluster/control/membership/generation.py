@@ -296,6 +296,7 @@ class Generation:
             failure_timeout_s=compute_link_timeout_s(self._context, self.members),
             detours=self.detours,
             recompute_fraction=run.options.recompute_fraction,
+            check_mode=run.options.check_mode,
             recomputed_steps=tuple(sorted(self._context.recomputed_steps)),
             failed_check_count=self._context.failed_check_count,
         )
