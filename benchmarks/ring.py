@@ -134,6 +134,7 @@ def parse_options():
     parser.add_argument("--machines", nargs="+", default=["cc", "c", "c"])
     parser.add_argument("--threads", type=int, default=1)
     parser.add_argument("--batch-size", type=int)
+    parser.add_argument("--numerics-version", type=int, default=2)
     parser.add_argument("--steps", type=int, default=20)
     parser.add_argument("--warmup-steps", type=int, default=10)
     parser.add_argument("--replicas", default="3", help='a count, or "all"')
@@ -163,7 +164,10 @@ def main():
     results = context.Queue()
     with tempfile.TemporaryDirectory() as name:
         job_path = write_job_file(
-            options.workload, options.data_dir or Path(name), options.batch_size
+            options.workload,
+            options.data_dir or Path(name),
+            options.batch_size,
+            numerics_version=options.numerics_version,
         )
         if options.learning_rate:
             with job_path.open("a") as job_file:

@@ -22,6 +22,8 @@ from tests.support.traffic import build_remote_plan, count_sum_bytes
         ("mixed", ["c", "hhhh", "c", "hhhh"], {"replica_count": "all"}),
         ("deep", ["c"] * 4, {"thread_count": 4}),
         ("deep", ["c", "hc", "h", "c", "c", "c", "c", "c"], {"replica_count": 3}),
+        ("piloted", ["c"] * 5, {}),
+        ("piloted", ["c"] * 2, {"thread_count": 2}),
         ("sampled", ["c"] * 10, {"collective": "direct"}),
         ("dense", ["c"] * 9, {"replica_count": "all"}),
     ],

@@ -15,7 +15,10 @@ from exactring.errors import InputError
 from exactring.job.layout import STATE_BYTES_PER_VALUE, Layout
 from exactring.job.spec import Job
 from exactring.numerics.model import early_blocks
-from exactring.numerics.model.gradients.keep_probability import estimate_backward_share
+from exactring.numerics.model.gradients.keep_probability import (
+    estimate_backward_share,
+    estimate_forward_share,
+)
 from exactring.step.collective.offset_trees import RING_SIZE
 from exactring.step.collective.plan import RingMember, RingPlan
 from exactring.step.dense.waves import assign_waves
@@ -25,10 +28,11 @@ from exactring.step.factors.tiling import (
     LOCAL_BYTE_NS,
     TilingCost,
     choose_factor_replicated_chunks,
-    choose_tiling,
     describe_cluster,
+    estimate_cost,
 )
 from exactring.step.factors.traffic import PACKED_DIFFERENCE_BYTES, PACKED_SUM_BYTES
+from exactring.step.pairs import choose_step_tiling, count_backward_rows
 from exactring.step.rows.routes import RowDelivery, choose_row_delivery
 
 DEFAULT_GIGAOPS_PER_CORE = 560.0  # the AVX-512 VNNI kernel with all cores busy
@@ -46,7 +50,7 @@ _EMBEDDING_SAMPLE_S = 5e-9  # look-up and gradient, per sample
 _EMBEDDING_UPDATE_S = 25e-9
 _WORKER_STEP_S = 3e-3  # the interpreter's share of a step
 _GEMM_OVERHEAD_SHARE = 0.4  # of the forward GEMMs: activations, packing and sampling
-_CHECK_BARRIER_COUNT = 3
+_PILOT_SAMPLE_S = 0.3e-6  # to read and score a record under forward sampling
 _FRAMES_PER_HOP = 2  # of embedding rows, differences and summaries
 # A hop ends when its slowest machine has handled its frames: after this many mean latencies.
 _LATENCIES_PER_HOP = 4
@@ -113,8 +117,11 @@ def estimate_capacity(job: Job, layout: Layout, hardware: Hardware) -> Capacity:
     _check_hardware(hardware)
     row_count, touched_count = count_touched_embeddings(job, job.global_batch_size)
     plan, backward_share = _build_plan(hardware), estimate_backward_share(job)
-    cluster, delivery = describe_cluster(plan), choose_row_delivery(plan, job, layout)
-    tiling = choose_tiling(layout, cluster, int(job.global_batch_size * backward_share))
+    cluster = describe_cluster(plan, estimate_forward_share(job))
+    delivery, fraction = choose_row_delivery(plan, job, layout), hardware.recompute_fraction
+    tiling = estimate_cost(
+        layout, cluster, count_backward_rows(job), choose_step_tiling(plan, job, layout)
+    )
     has_early_blocks = bool(assign_waves(job, layout, cluster, tiling.tiling).stop_units)
     loads = tiling.factor_load, tiling.sum_load
     other_bytes = _estimate_row_traffic(job, hardware, delivery)
@@ -122,8 +129,9 @@ def estimate_capacity(job: Job, layout: Layout, hardware: Hardware) -> Capacity:
     sent_bytes = other_bytes + sum(load.mean_bytes for load in loads)
     hop_count = _count_hops(cluster.machine_count, hardware)
     operation_count = _OPERATIONS_PER_PRODUCT * layout.dense_parameter_count * job.global_batch_size
-    forward_s = operation_count / (hardware.core_count * hardware.gigaops_per_core * 1e9)
-    gemm_s = forward_s * (1 + 2 * backward_share)
+    batch_gemm_s = operation_count / (hardware.core_count * hardware.gigaops_per_core * 1e9)
+    forward_s, backward_s = batch_gemm_s * cluster.forward_share, batch_gemm_s * backward_share
+    gemm_s = (1 + fraction) * (forward_s + backward_s) + backward_s  # gradients are computed once
     other_s = _estimate_other_compute_s(job, layout, hardware, tiling, touched_count)
     frame_count = hop_count * _FRAMES_PER_HOP + sum(load.frame_count for load in loads)
     network_s = _estimate_network_compute_s(hardware, sent_bytes, frame_count)
@@ -131,19 +139,15 @@ def estimate_capacity(job: Job, layout: Layout, hardware: Hardware) -> Capacity:
     transfer_s, latency_s = sent_bytes / bandwidth, hop_count * hardware.latency_s
     # The busiest machine or link sets the time on the wire, for part of which the cores work.
     wire_s = max(network_s, (other_bytes + sum(load.limiting_bytes for load in loads)) / bandwidth)
-    compute_s = gemm_s + forward_s * _GEMM_OVERHEAD_SHARE + other_s
+    compute_s = gemm_s + (1 + fraction) * forward_s * _GEMM_OVERHEAD_SHARE + other_s
     # The transfers overlap with the backward GEMMs, or else with the next forward pass.
-    hidden_s = min(wire_s - network_s, gemm_s - forward_s)
+    idle_s, is_paired = wire_s - network_s, tiling.tiling.is_paired
+    hidden_s = min(idle_s, 2 * backward_s)
     if has_early_blocks and not tiling.factor_load.hop_count:
-        hidden_s = min((wire_s - network_s) * (1 - _FIRST_WAVE_SHARE), forward_s)
-    # A recomputed step runs forward and backward twice, does not overlap, and has more barriers.
-    fraction = hardware.recompute_fraction
-    second_gemm_s = fraction * forward_s * (1 + backward_share)
-    compute_s += second_gemm_s + fraction * forward_s * _GEMM_OVERHEAD_SHARE
-    gemm_s, hidden_s = gemm_s + second_gemm_s, hidden_s * (1 - fraction)
-    latency_s += (
-        fraction * _CHECK_BARRIER_COUNT * _count_summary_hops(hardware) * hardware.latency_s
-    )
+        hidden_s = min(idle_s * (1 - _FIRST_WAVE_SHARE), forward_s * (1 + is_paired))
+    if not is_paired:  # and with the check, which may also fill the waits of the first hops
+        check_s = fraction * (forward_s * (1 + _GEMM_OVERHEAD_SHARE) + backward_s)
+        hidden_s = min(idle_s + latency_s, hidden_s + check_s)
     step_s = (compute_s + wire_s - hidden_s) * _estimate_slowdown(hardware)
     step_s += latency_s * _LATENCIES_PER_HOP
     other_s = compute_s - gemm_s + network_s
@@ -272,7 +276,7 @@ def _build_plan(hardware: Hardware) -> RingPlan:
         computes = rank < hardware.worker_count
         members.append(RingMember(machine, host, 0, hardware.thread_count, computes))
     holders = np.zeros((1, hardware.copy_count), np.int32)
-    return RingPlan("", 0, tuple(members), holders, "ring", 0.0)
+    return RingPlan("", 0, tuple(members), holders, "ring", 0.0, None, hardware.recompute_fraction)
 
 
 def _count_machine_workers(hardware: Hardware) -> float:
@@ -338,7 +342,8 @@ def _estimate_row_traffic(job: Job, hardware: Hardware, delivery: RowDelivery) -
     )
     sparse_bytes += copy_share * count_sparse_bytes(backward_count, PACKED_SUM_BYTES)
     if delivery is RowDelivery.FETCHED_ROWS:
-        sparse_bytes += level_share * count_sparse_bytes(batch_size / machine_count, 1)
+        forward_count = batch_size * estimate_forward_share(job) * (1 + hardware.recompute_fraction)
+        sparse_bytes += level_share * count_sparse_bytes(forward_count / machine_count, 1)
     elif delivery is RowDelivery.DIFFERENCES:
         sparse_bytes += remote_share * count_sparse_bytes(backward_count, PACKED_DIFFERENCE_BYTES)
     return sparse_bytes
@@ -355,7 +360,9 @@ def _estimate_other_compute_s(
     total_s += hardware.copy_count * (
         dense_count * _DENSE_UPDATE_S + touched_count * _EMBEDDING_UPDATE_S
     )
-    total_s += job.global_batch_size * sum(job.model.embedding_sizes) * _EMBEDDING_SAMPLE_S
+    sample_s = estimate_forward_share(job) * sum(job.model.embedding_sizes) * _EMBEDDING_SAMPLE_S
+    sample_s += _PILOT_SAMPLE_S * bool(job.optimizer.forward_sampling)
+    total_s += job.global_batch_size * (1 + hardware.recompute_fraction) * sample_s
     return total_s / hardware.core_count + _WORKER_STEP_S * max(
         1, hardware.worker_count / hardware.core_count
     )
@@ -371,12 +378,14 @@ def _estimate_worker_memory(
     # The committed state, a save's snapshot of it, and the dense values' pending update.
     state_bytes = held_share * (2 * total_count + dense_count) * STATE_BYTES_PER_VALUE
     row_bytes = 2 * (layout.input_size + sum(job.model.hidden_sizes))
-    slice_bytes = row_bytes * job.global_batch_size / hardware.worker_count
+    slice_size = job.global_batch_size * estimate_forward_share(job) / hardware.worker_count
+    slice_bytes = row_bytes * slice_size
     max_early_bytes = hardware.thread_count * early_blocks.MAX_BYTES_PER_THREAD
     early_bytes = min(slice_bytes / 2, max_early_bytes) if has_early_blocks else 0  # no deltas
     buffer_bytes = hardware.thread_count * _THREAD_BUFFER_BYTES
     if slice_bytes > buffer_bytes:  # several micro-batches need int64 sums in between
         slice_bytes = buffer_bytes + 8 * dense_count
+    slice_bytes *= 1 + math.ceil(hardware.recompute_fraction)
     process_bytes = _PROCESS_BYTES + _SHARED_BYTES / _count_machine_workers(hardware)
     return process_bytes + compute_bytes + state_bytes + slice_bytes + early_bytes
 

@@ -8,7 +8,10 @@ import numpy as np
 
 from exactring.job.layout import CHUNK_VALUE_COUNT, Layout
 from exactring.job.spec import Job
-from exactring.numerics.model.gradients.keep_probability import estimate_backward_share
+from exactring.numerics.model.gradients.keep_probability import (
+    estimate_backward_share,
+    estimate_forward_share,
+)
 from exactring.step.collective.plan import RingPlan
 from exactring.step.collective.topology import NO_TILE, TILE_POSITION_COUNT, Tiling, Topology
 from exactring.step.factors.tiling import (
@@ -32,7 +35,7 @@ def choose_step_tiling(plan: RingPlan, job: Job, layout: Layout) -> Tiling:
         is_automatic = plan.check_mode == "auto" and plan.factor_group_size is None
         if plan.check_mode == "paired" or (is_automatic and are_pairs_faster(plan, job, layout)):
             return cut_halves(plan, layout)
-    return choose_plan_tiling(plan, layout, row_count)
+    return choose_plan_tiling(plan, layout, row_count, estimate_forward_share(job))
 
 
 def count_backward_rows(job: Job) -> int:
@@ -44,11 +47,15 @@ def can_pair(cluster: ClusterShape) -> bool:
 
 
 def are_pairs_faster(plan: RingPlan, job: Job, layout: Layout) -> bool:
-    cluster, row_count = describe_cluster(plan), count_backward_rows(job)
+    cluster = describe_cluster(plan, estimate_forward_share(job))
+    row_count, forward_count = (
+        count_backward_rows(job),
+        job.global_batch_size * cluster.forward_share,
+    )
     thread_counts = np.array([member.thread_count for member in plan.members if member.computes])
     pair_count = cluster.machine_count // 2
     starts = np.arange(pair_count) * cluster.machine_count // pair_count
-    pass_ns = (job.global_batch_size + row_count) * layout.dense_parameter_count * PRODUCT_NS
+    pass_ns = (forward_count + row_count) * layout.dense_parameter_count * PRODUCT_NS
     paired_ns = pass_ns / np.minimum.reduceat(thread_counts, starts).sum()
     paired_ns *= 1 if cluster.is_one_host or pair_count == 1 else _SLOWER_MACHINE_FACTOR
     paired_ns += estimate_cost(layout, cluster, row_count, cut_halves(plan, layout)).time_ns

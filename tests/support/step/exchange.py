@@ -20,6 +20,7 @@ JOBS = {
         numerics_version=2,
         global_batch_size=3000,
     ),
+    "piloted": build_job(hidden_sizes=(300, 530), numerics_version=3, global_batch_size=3000),
     "dense": build_job(categorical_cardinalities=(), global_batch_size=3),
 }
 

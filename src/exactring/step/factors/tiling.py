@@ -59,6 +59,7 @@ class ClusterShape(NamedTuple):
     thread_count: int  # of the smallest worker
     is_one_host: bool
     copy_count: int = 3  # the holders of a chunk
+    forward_share: float = 1.0  # of the samples, that run the main network forward
 
     @property
     def machine_size(self) -> int:
@@ -77,7 +78,7 @@ class TilingCost(NamedTuple):
     idle_ns: float  # the part of time_ns in which the cores wait for the network
 
 
-def describe_cluster(plan: RingPlan) -> ClusterShape:
+def describe_cluster(plan: RingPlan, forward_share: float = 1.0) -> ClusterShape:
     members = [member for member in plan.members if member.computes]
     return ClusterShape(
         len({member.machine for member in members}),
@@ -85,12 +86,15 @@ def describe_cluster(plan: RingPlan) -> ClusterShape:
         min(member.thread_count for member in members),
         len({member.host for member in members}) == 1,
         plan.holders.shape[1],
+        forward_share,
     )
 
 
-def choose_plan_tiling(plan: RingPlan, layout: Layout, row_count: int) -> Tiling:
+def choose_plan_tiling(
+    plan: RingPlan, layout: Layout, row_count: int, forward_share: float = 1.0
+) -> Tiling:
     """Return the tiling for row_count samples that run backward in a step."""
-    cluster, group_size = describe_cluster(plan), plan.factor_group_size
+    cluster, group_size = describe_cluster(plan, forward_share), plan.factor_group_size
     if plan.collective == "flat-ring" or group_size == 0 or cluster.worker_count == 1:
         return Tiling(1, np.full(layout.chunk_count, NO_TILE))
     if group_size is None:
@@ -279,8 +283,8 @@ def estimate_network_ns(
     # tiles are in one or two waves, so with factors from other machines all waves end together.
     if row_count < layout.global_batch_size and not factors.hop_count:
         product_count = layout.global_batch_size * layout.dense_parameter_count
-        product_count *= 1 + tiling.is_paired
         forward_ns = product_count * PRODUCT_NS / cluster.machine_count / core_count
+        forward_ns *= cluster.forward_share * (1 + tiling.is_paired)
         idle_ns = sum_ns - sums.machine_bytes * core_byte_ns
         sum_ns -= min(forward_ns, _HIDDEN_WIRE_SHARE * idle_ns)
     # The workers of a machine send their frames in parallel, but share its network stack.
