@@ -71,7 +71,9 @@ class StepPipeline:
         return self._assignment.positions
 
     def start_first_read(self, number: int, cursor: int) -> None:
-        """Read the first step's records beside the rest of the set-up. It needs no weights."""
+        """Read the first step's records beside the rest of the set-up, if that needs no weights."""
+        if self._context.layout.pilot:
+            return
         assignment = self._get_step_assignment(number)
         future = self._forward_thread.submit(lambda: self._read_slices(number, cursor, assignment))
         self._later_steps[number] = InFlightStep(number, assignment, self._context.layout, future)
