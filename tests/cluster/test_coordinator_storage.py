@@ -10,6 +10,7 @@ from msgspec.structs import force_setattr
 
 from exactring.cluster.coordinator.candidate import Candidate
 from exactring.cluster.coordinator.job_guard import JobGuard
+from exactring.cluster.coordinator.leader_probe import LeaderProbe
 from exactring.cluster.coordinator.storage import CoordinatorStorage, EventLog
 from exactring.cluster.settings import CoordinatorSettings, RunSettings
 from exactring.cluster.store.election import EPOCH_KEY, RECORD_KEY, ControlStore
@@ -54,7 +55,8 @@ async def run_candidate(storage, directory, job=JOB):
         run=RunSettings(job=job), run_directory=directory, host="", port=0, store_url="memory"
     )
     with closing(EventLog(directory)) as event_log:
-        candidate = Candidate(settings, storage, event_log, JobGuard(settings, storage, None))
+        guard, probe = JobGuard(settings, storage, None), LeaderProbe(storage.store, None)
+        candidate = Candidate(settings, storage, event_log, guard, probe)
         task = asyncio.create_task(candidate.run())
         try:
             yield candidate

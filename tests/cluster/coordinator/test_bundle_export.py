@@ -18,6 +18,7 @@ from tests.support.commands import (
     wait_for_progress,
     write_job_file,
 )
+from tests.support.waiting import wait_until
 
 
 def start_machines(stack, url, directory):
@@ -101,3 +102,24 @@ def test_a_stop_before_the_last_step_is_no_success(tmp_path):
         coordinator.terminate()
         assert wait_for_exits(coordinator) == [1]
     assert not bundle.exists()
+
+
+@pytest.mark.slow
+def test_a_standby_exports_if_the_leader_and_a_machine_die_during_the_export(tmp_path):
+    job, bundle = write_job_file(tmp_path / "job.toml"), tmp_path / "bundle"
+    run_command("credentials", "--output", credentials := tmp_path / "credentials")
+    shared_options = "--credentials", credentials, "--exit-when-done"
+    options = *shared_options, "--output", bundle, "--store", f"sqlite://{tmp_path}/store.sqlite"
+    with ExitStack() as stack:
+        leader, first = start_coordinator(
+            stack, job, tmp_path / "leader", *options, "--min-workers", 3
+        )
+        wait_until(lambda: list_events(tmp_path / "leader", "term_started"))
+        standby, second = start_coordinator(stack, job, tmp_path / "standby", *options)
+        urls = f"{first},{second}"
+        machines = [start_machine(stack, urls, tmp_path / name, *shared_options) for name in "abc"]
+        wait_until(lambda: list_events(tmp_path / "leader", "export_started"), COMMAND_TIMEOUT_S)
+        leader.kill()
+        machines.pop().kill()
+        assert wait_for_exits(standby, *machines) == [0, 0, 0]
+    assert run_json_command("verify", bundle)["step"] == 12

@@ -60,6 +60,15 @@ class Worker:
     def address(self) -> tuple[str, int]:
         return self.hello.host, self.hello.port
 
+    @property
+    def has_stopped_training(self) -> bool:
+        """Whether the generation that it had under the previous leader has ended or is stalled."""
+        if self.hello.running is None:
+            return self.hello.ring_size > 0
+        heartbeat = self.heartbeat  # without usage, none has arrived yet
+        is_stalled = heartbeat.activity == "peers" and heartbeat.no_progress_s > heartbeat.step_s
+        return heartbeat.usage is not None and (heartbeat.activity == "idle" or is_stalled)
+
     def record_heartbeat(self, heartbeat: Heartbeat) -> None:
         self.heartbeat = heartbeat
         if heartbeat.usage:

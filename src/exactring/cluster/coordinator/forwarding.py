@@ -1,5 +1,7 @@
 """A follower's requests to the leader."""
 
+import errno
+
 import aiohttp
 from aiohttp import hdrs, web
 
@@ -49,6 +51,16 @@ class Forwarder:
                 return await response.read() if response.ok else b""
         except (aiohttp.ClientError, OSError):
             return b""
+
+    async def probe_port(self, url: str) -> bool | None:
+        """Return True if url answers, False if it refuses the connection, and otherwise None."""
+        try:
+            async with self._session.get(url + "/healthz", allow_redirects=False) as response:
+                await response.read()
+                return True
+        except (aiohttp.ClientError, OSError) as error:
+            is_refused = isinstance(error, OSError) and error.errno == errno.ECONNREFUSED
+            return False if is_refused else None
 
     async def close(self) -> None:
         await self._session.close()

@@ -20,6 +20,7 @@ from exactring.cluster.coordinator.forwarding import Forwarder
 from exactring.cluster.coordinator.http_api import HttpApi
 from exactring.cluster.coordinator.job_guard import JobGuard, find_directory_problem
 from exactring.cluster.coordinator.job_inputs import store_job_inputs
+from exactring.cluster.coordinator.leader_probe import LeaderProbe
 from exactring.cluster.coordinator.liveness import monitor_liveness
 from exactring.cluster.coordinator.storage import CoordinatorStorage, EventLog
 from exactring.cluster.network.addresses import choose_advertised_host, format_url, open_listener
@@ -135,7 +136,8 @@ async def _serve_requests(
     stop_signals = collect_stop_signals()
     forwarder = Forwarder(settings)
     guard = JobGuard(settings, storage, forwarder)
-    candidate = Candidate(settings, storage, event_log, guard)
+    probe = LeaderProbe(storage.store, forwarder)
+    candidate = Candidate(settings, storage, event_log, guard, probe)
     application = HttpApi(settings, candidate, forwarder, event_log).build_application()
     runner = web.AppRunner(application, access_log=None, shutdown_timeout=SHUTDOWN_TIMEOUT_S)
     async with AsyncExitStack() as stack:
@@ -157,6 +159,7 @@ async def _serve_requests(
         tasks.append(asyncio.create_task(job_end))
         if settings.store_url is not None:
             tasks.append(asyncio.create_task(guard.wait_for_refusal()))
+            tasks.append(asyncio.create_task(probe.probe_leader()))
         if settings.exit_when_done and settings.store_url is not None:
             outcome = guard.wait_for_outcome(lambda: candidate.driver is not None)
             tasks.append(asyncio.create_task(outcome))

@@ -53,6 +53,7 @@ class ControlStore:
     ) -> None:
         self.term_id: str | None = None  # set while this candidate leads
         self.leader_url: str | None = None
+        self.last_lease: Lease | None = None  # as it was read
         self._backend = backend
         self.url = url
         self._owner_id = owner_id or secrets.token_hex(16)
@@ -140,7 +141,7 @@ class ControlStore:
 
     def _read_lease(self) -> Lease | None:
         record = self._backend.read(_LEASE_KEY)
-        lease = _decode_lease(record)
+        lease = self.last_lease = _decode_lease(record)
         if record != self._record:
             self._record, self._record_time_s = record, self._get_time_s()
             if lease is not None and lease.owner_id == self._owner_id:

@@ -309,6 +309,8 @@ class Recovery:
         """Let an earlier leader's generation train on, if exactly its workers are here."""
         publisher = self._publisher
         running = workers[0].hello.running if workers else None
+        if not self._is_settled(len(workers)) and any(w.has_stopped_training for w in workers):
+            running = None  # the survey can then show that the absent workers are not needed
         is_blocked = bool(find_shortage(self._context, usable) or publisher.missing_machines)
         if running and not (self._is_settled(len(workers)) and (publisher.published or is_blocked)):
             return
@@ -589,7 +591,8 @@ class Recovery:
         member_count = sum(hello.machine in machines for hello in hellos)
         if 0 < member_count < self._roster.largest_ring_size:
             worker_count = min(worker_count, member_count)
-        return self._timers.is_settled(worker_count, self.has_started)
+        has_state = self.has_started or self._survey.has_enough_members()
+        return self._timers.is_settled(worker_count, has_state)
 
     def _get_last_step(self) -> int:
         if self.lost_archives.target_step is not None:

@@ -6,7 +6,7 @@ from exactring.cluster.control.roster import Roster
 
 # Durations, as multiples of the failure timeout.
 RESTART_WAIT = 0.1  # for more joiners, or for a killed worker that the others cannot do without
-RECONNECT_WAIT = 0.5  # the same before a term's first generation, or to keep unsaved steps
+RECONNECT_WAIT = 0.5  # the same while a new leader lacks chunks, or to keep unsaved steps
 MAX_SETTLE_WAIT = 12
 MISSING_CHUNK_WAIT = 2  # before recomputing, or repairing checkpoints during a pause
 FIRST_RETRY_DELAY = 0.01
@@ -35,12 +35,12 @@ class RecoveryTimers:
         quiet_s = self._context.now_s - self._roster.changed_at_s
         return quiet_s >= MISSING_CHUNK_WAIT * self._context.timeout_s
 
-    def is_settled(self, worker_count: int, has_started: bool) -> bool:
+    def is_settled(self, worker_count: int, has_state: bool) -> bool:
         """Return whether to start with worker_count workers instead of waiting for more."""
         context, roster = self._context, self._roster
         waited = (context.now_s - self._idle_since_s) / context.timeout_s
         quiet = (context.now_s - roster.changed_at_s) / context.timeout_s
-        is_quiet = quiet >= (RESTART_WAIT if has_started else RECONNECT_WAIT)
+        is_quiet = quiet >= (RESTART_WAIT if has_state else RECONNECT_WAIT)
         return is_quiet or waited >= MAX_SETTLE_WAIT or self._has_all_workers(worker_count)
 
     def may_discard_unsaved_steps(self, worker_count: int) -> bool:

@@ -5,6 +5,7 @@ from weakref import WeakKeyDictionary, WeakSet
 from exactring.cluster import protocol
 from exactring.cluster.control.commit.known_ledger import KnownLedger
 from exactring.cluster.control.context import Context
+from exactring.cluster.control.copies.placement import MIN_HOLDER_COUNT
 from exactring.cluster.control.roster import Roster, Worker
 from exactring.cluster.protocol import MemoryState
 
@@ -66,6 +67,15 @@ class Survey:
 
     def has_answers(self, workers: list[Worker]) -> bool:
         return all(worker in self._memories for worker in workers)
+
+    def has_enough_members(self) -> bool:
+        """Return whether the workers that have reported a state could train without others."""
+        chunks = {worker: item.chunk_indices for worker, item in self._memories.items() if item}
+        return (
+            len(set().union(*chunks.values())) >= self._context.layout.chunk_count
+            and len({worker.hello.machine for worker in chunks}) >= MIN_HOLDER_COUNT
+            and sum(w.hello.computes for w in chunks) >= self._context.run.options.min_workers
+        )
 
     def has_reported_step(self, worker: Worker, step: int) -> bool:
         """Return whether worker has answered, with a state at step or later."""

@@ -1,0 +1,58 @@
+"""A follower preempts the lease only of a leader whose port has stopped accepting connections."""
+
+import asyncio
+from contextlib import AsyncExitStack, closing
+
+import pytest
+from aiohttp import web
+
+from exactring.cluster.coordinator.candidate import Candidate
+from exactring.cluster.coordinator.forwarding import Forwarder
+from exactring.cluster.coordinator.job_guard import JobGuard
+from exactring.cluster.coordinator.leader_probe import LeaderProbe
+from exactring.cluster.coordinator.storage import CoordinatorStorage, EventLog
+from exactring.cluster.settings import CoordinatorSettings, RunSettings
+from exactring.cluster.store.election import POLL_INTERVAL_S, ControlStore
+from exactring.system.locks import DirectoryLock
+from tests.support.cluster.coordinator_storage import JOB, MemoryBackend
+from tests.support.ports import find_free_ports
+
+
+def start_follower(stack, store, directory):
+    settings = CoordinatorSettings(
+        run=RunSettings(job=JOB), run_directory=directory, host="", port=0, store_url="memory"
+    )
+    storage = CoordinatorStorage(store, stack.enter_context(closing(DirectoryLock(directory))))
+    event_log, forwarder = stack.enter_context(closing(EventLog(directory))), Forwarder(settings)
+    stack.push_async_callback(forwarder.close)
+    guard, probe = JobGuard(settings, storage, forwarder), LeaderProbe(store, forwarder)
+    candidate = Candidate(settings, storage, event_log, guard, probe)
+    for coroutine in candidate.run(), probe.probe_leader():
+        stack.callback(asyncio.create_task(coroutine).cancel)
+
+
+@pytest.mark.parametrize("has_answered", [False, True])
+def test_a_refused_connection_ends_only_a_term_that_has_answered(tmp_path, has_answered):
+    backend, [port] = MemoryBackend(), find_free_ports(1)
+    leader, follower = (
+        ControlStore(backend, url, get_time_s=lambda: 0.0)  # no lease expires
+        for url in (f"http://127.0.0.1:{port}", "follower")
+    )
+    leader.poll()
+
+    async def run_follower():
+        async with AsyncExitStack() as stack, asyncio.timeout(60):
+            await (runner := web.AppRunner(web.Application())).setup()
+            if has_answered:
+                await web.TCPSite(runner, "127.0.0.1", port).start()
+            start_follower(stack, follower, tmp_path)
+            while has_answered and runner.server.requests_count < 2:
+                await asyncio.sleep(0.01)
+            await asyncio.sleep(3 * POLL_INTERVAL_S)
+            assert follower.term_id is None
+            await runner.cleanup()
+            while has_answered and follower.term_id is None:
+                await asyncio.sleep(0.01)
+
+    asyncio.run(run_follower())
+    assert leader.write_value(leader.term_id, "key", b"value") != has_answered
