@@ -57,6 +57,7 @@ The [manual](../README.md#manual) describes the present. [`bugs/`](bugs/) has th
 - [machine-record](machine-record.md): One mirrored record instead of a data directory's loose files.
 - [blob-store](blob-store.md): One store for files that are named by their hash.
 - [zones](zones.md): Disjoint groups of holders across zones.
+- [leader-failover](leader-failover.md): A refused port ends the lease, and a new leader does not wait for lost workers.
 - [preemptible](preemptible.md): Stable machines keep the votes and one complete save.
 - [unattended-coordinator](unattended-coordinator.md): One repeatable command that retires lost voters and exports.
 - [spare-copies](spare-copies.md): Spare copies on few sets of machines.

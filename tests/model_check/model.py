@@ -287,6 +287,10 @@ class Model:
         for indices, knowledge, head, lowest_epoch in quorums:
             # With an intact store, a leader may have lost its lease since it read the store.
             options = [(state.leaders, False)] if is_intact else []
+            if self._configuration.preemptible_count:
+                # That leader's predecessor could publish again, with a lower epoch. Safety holds
+                # even so, but availability relies on the epoch in the store, which prevents it.
+                options = []
             if knowledge in current:
                 options.append((deposed, True))
             # The larger epoch stands for earlier leaders that ended before they had a quorum.
