@@ -6,7 +6,7 @@ that need the GIL does not grow with the number of columns (journal/prepare.md).
 
 import contextlib
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
-from typing import Literal, NamedTuple, TypeVar
+from typing import Literal, NamedTuple, Protocol, TypeVar
 
 import numpy as np
 import pyarrow as pa
@@ -18,17 +18,29 @@ from exactring.ingest.sources.arrow_types import SECONDS_PER_DAY
 from exactring.ingest.sources.chunk import Chunk, Column, allocate_array
 from exactring.ingest.values.dates import parse_dates
 from exactring.ingest.values.numbers import FloatArray, parse_numbers, parse_plain_numbers
-from exactring.ingest.values.text import build_text_array, encode_texts, list_missing_values
+from exactring.ingest.values.text import (
+    build_text_array,
+    encode_texts,
+    list_distinct_cells,
+    list_missing_values,
+)
 from exactring.job.arrays import Int32Array, Int64Array
 from exactring.kernels.jit import compile_kernel
 
 Float32Array = NDArray[np.float32]
 NumericKind = Literal["number", "date"]
 Result = TypeVar("Result")
-ValueObserver = Callable[[list[str], FloatArray, bool], None]  # names, values, whether dates
 
 _MAX_VALUE = np.finfo(np.float32).max
 _EMPTY_TEXT = pa.scalar("", pa.large_string())
+
+
+class CellObserver(Protocol):
+    """Receives stacks of columns before they become float32 and canonical texts."""
+
+    def add_values(self, names: Sequence[str], stacked: FloatArray, is_date: bool) -> None: ...
+
+    def add_cells(self, names: Sequence[str], values: pa.Array, codes: Int32Array) -> None: ...
 
 
 class Features(NamedTuple):
@@ -108,23 +120,29 @@ class FeatureParser:
             for name in (*numeric_kinds, *categorical_names)
         }
 
-    def parse_chunk(self, chunk: Chunk, observe_values: ValueObserver | None = None) -> Features:
-        """observe_values receives stacks of numeric columns before they become float32."""
+    def parse_chunk(self, chunk: Chunk, observer: CellObserver | None = None) -> Features:
         types = dict(zip(chunk.table.schema.names, chunk.table.schema.types, strict=True))
-        categorical_fields = self._parse_keys(chunk, types)
-        values, extremes = self._parse_values(chunk, types, observe_values)
+        categorical_fields = self._parse_keys(chunk, types, observer)
+        values, extremes = self._parse_values(chunk, types, observer)
         return Features(values, *categorical_fields, extremes)
 
     def _parse_keys(
-        self, chunk: Chunk, types: dict[str, pa.DataType]
+        self, chunk: Chunk, types: dict[str, pa.DataType], observer: CellObserver | None
     ) -> tuple[Int32Array, pa.Array, Int32Array, Int32Array]:
         names = self.categorical_names
         codes = allocate_array((len(names), chunk.row_count), np.int32)
         keys = allocate_array((3, codes.size), np.int32)
         parts, key_count = [], 0
         groups = _group_columns((types[name], self._missing_values[name]) for name in names)
+
+        def encode_column(column: Column) -> tuple[pa.Array, Int32Array]:
+            encoded = encode_texts(column)
+            if observer is not None:
+                observer.add_cells(column.stacked_names, *list_distinct_cells(column))
+            return encoded
+
         for columns, (texts, stacked) in self._parse_groups(
-            chunk, names, groups, encode_texts, encode_texts
+            chunk, names, groups, encode_column, encode_column
         ):
             first_key, latest_keys = key_count, np.full(len(texts), -1, np.int32)
             stacked = stacked.reshape(len(columns), -1)
@@ -140,7 +158,7 @@ class FeatureParser:
         )
 
     def _parse_values(
-        self, chunk: Chunk, types: dict[str, pa.DataType], observe_values: ValueObserver | None
+        self, chunk: Chunk, types: dict[str, pa.DataType], observer: CellObserver | None
     ) -> tuple[Float32Array, NDArray[np.float64]]:
         names = list(self.numeric_kinds)
         values = allocate_array((len(names), chunk.row_count), np.float32)
@@ -157,9 +175,9 @@ class FeatureParser:
         ):
             stacked = stacked.reshape(len(columns), -1)
             _round_values(stacked, columns, values)
-            if observe_values is not None:
+            if observer is not None:
                 group = [names[index] for index in columns.tolist()]
-                observe_values(group, stacked, self.numeric_kinds[group[0]] == "date")
+                observer.add_values(group, stacked, self.numeric_kinds[group[0]] == "date")
             extremes[0, columns] = np.fmin.reduce(stacked, axis=1, initial=np.nan)
             extremes[1, columns] = np.fmax.reduce(stacked, axis=1, initial=np.nan)
         return values, extremes.clip(-_MAX_VALUE, _MAX_VALUE)

@@ -24,13 +24,15 @@ from exactring.ingest.cells.hash_trees import (
 )
 from exactring.ingest.keys.key_hashes import hash_keys
 from exactring.ingest.sources.arrow_types import is_byte_type
-from exactring.ingest.sources.chunk import Mask
+from exactring.ingest.sources.chunk import Mask, allocate_array
 from exactring.ingest.sources.lines import get_text_buffers
+from exactring.ingest.values.key_tables import load_text
 from exactring.ingest.values.numbers import FloatArray
-from exactring.job.arrays import Bytes, Int64Array
+from exactring.job.arrays import Bytes, Int32Array, Int64Array
 from exactring.kernels.ir.memory import copy_bytes, get_address
 from exactring.kernels.jit import compile_kernel, helper_kernel, inline_kernel
 from exactring.kernels.random import draw_bits, mix_bits
+from exactring.numerics.sampling.ranges import convert_mask_to_ranges
 
 _MAX_INLINE_BYTES = 15
 # The last byte of a cell's two words: one of these, or else the size of its text.
@@ -41,83 +43,31 @@ _FLOAT_FORM_FACTOR = 5
 _MINUTES_PER_DAY, _MINUTE_TOLERANCE = 1440.0, 1e-5
 
 
-@helper_kernel
+@inline_kernel
 def _get_bits(value: float) -> np.uint64:
     return np.float64(value).view(np.uint64)
 
 
-@inline_kernel
-def _add_cell(
-    nodes: Words, leaf: int, index: int, form: np.uint64, stable: np.uint64, rounded: np.uint64
-) -> None:
-    factor = draw_bits(np.uint64(0), index) | np.uint64(1)
-    is_stable = np.uint64(form != np.uint64(NO_FORM))
-    nodes[leaf, FORM_SUM] += factor * form
-    nodes[leaf, STABLE_SUM] += factor * mix_bits(stable) * is_stable
-    nodes[leaf, ROUNDED_SUM] += factor * rounded
-    nodes[leaf, FILLED_COUNT] += np.uint64(1)
-    nodes[leaf, STABLE_COUNT] += is_stable
+_OUTPUT_TYPES = "uint64[:, ::1], int64[:, ::1], int64[::1], uint64[:, :, ::1], uint64[:, :, ::1]"
+
+
+@compile_kernel("void(int64, uint64[::1])")
+def _draw_factors(first_index: int, factors: Words) -> None:
+    for slot in range(len(factors)):
+        factors[slot] = draw_bits(np.uint64(0), first_index + slot) | np.uint64(1)
 
 
 @helper_kernel
-def _encode_values(
-    values: FloatArray,
-    max_stable_size: float,
-    is_date: bool,
-    first_index: int,
-    slots: Int64Array,
-    cells: Words,
-    nodes: Words,
-) -> None:
-    for row in range(len(values)):
-        value = np.float64(values[row]) + 0.0
-        if not math.isnan(value):
-            slot, bits = slots[row], ~_get_bits(value)  # 0 is the empty cell
-            minutes = np.floor(value * _MINUTES_PER_DAY + _MINUTE_TOLERANCE)
-            rounded = np.float32(minutes if is_date else value)
-            form = np.uint64(find_float_form(abs(value), max_stable_size))
-            rounded_bits = mix_bits(~_get_bits(float(rounded)))
-            cells[slot] = bits
-            _add_cell(
-                nodes, slot // LEAF_RECORD_COUNT, first_index + slot, form, bits, rounded_bits
-            )
-
-
-@helper_kernel
-def _encode_texts(
-    offsets: Int64Array,
-    content: Bytes,
-    hashes: Words,
-    first_index: int,
-    slots: Int64Array,
-    cells: Words,
-    nodes: Words,
-) -> int:
-    """hashes has two words for each text of more than _MAX_INLINE_BYTES. Returns their count."""
-    hash_count = 0
-    for row in range(len(slots)):
-        slot, start, stop = slots[row], offsets[row], offsets[row + 1]
-        if start == stop:
-            continue
-        hash_count += stop - start > _MAX_INLINE_BYTES
-        value, decimal_form = parse_decimal(content, start, stop)
-        if not math.isnan(value):
-            form, stable = np.uint64(decimal_form), _get_bits(value)
-            cells[2 * slot], tag = stable, _DECIMAL_TAG
-        else:
-            form, stable = find_text_form(content, start, stop)
-            tag = stop - start
-            if tag > _MAX_INLINE_BYTES:
-                cells[2 * slot] = hashes[2 * hash_count - 2]
-                cells[2 * slot + 1], tag = hashes[2 * hash_count - 1], _HASH_TAG
-            else:
-                copy_bytes(get_address(cells, 2 * slot), get_address(content, start), stop - start)
-        cells[2 * slot + 1] |= np.uint64(tag) << np.uint64(_TAG_SHIFT)
-        _add_cell(nodes, slot // LEAF_RECORD_COUNT, first_index + slot, form, stable, np.uint64(0))
-    return hash_count
-
-
-_OUTPUT_TYPES = "int64, int64[::1], int64[::1], uint64[:, :, ::1], uint64[:, :, ::1]"
+def _spread_rows(rows: np.ndarray, runs: Int64Array, filler: float, slots: np.ndarray) -> None:
+    """Copy the included rows to their runs of slots, and filler to the other slots."""
+    row = slot = 0
+    for run in range(len(runs)):
+        start, stop = runs[run, 0], runs[run, 1]
+        slots[slot:start] = filler
+        byte_count = (stop - start) * rows.itemsize
+        copy_bytes(get_address(slots, start), get_address(rows, row), byte_count)
+        row, slot = row + stop - start, stop
+    slots[slot:] = filler
 
 
 @helper_kernel
@@ -137,41 +87,99 @@ def _hash_values(
     stacked: FloatArray,
     max_stable_size: float,
     is_date: bool,
-    first_index: int,
-    slots: Int64Array,
+    factors: Words,
+    runs: Int64Array,
     columns: Int64Array,
     leaves: Words,
     edges: Words,
 ) -> None:
-    cells = np.empty((leaves.shape[1], LEAF_RECORD_COUNT), np.uint64)
+    """The inner loop has no branch, so that it is vectorized."""
+    cells, values = np.empty(factors.shape, np.uint64), np.empty(factors.shape, stacked.dtype)
     for index in range(len(columns)):
-        cells.fill(0)
-        values, nodes = stacked[index], leaves[columns[index]]
-        _encode_values(values, max_stable_size, is_date, first_index, slots, cells.ravel(), nodes)
+        _spread_rows(stacked[index], runs, np.nan, values.ravel())
+        nodes = leaves[columns[index]]
+        for leaf in range(len(factors)):
+            form_sum = stable_sum = rounded_sum = filled_count = stable_count = zero = np.uint64(0)
+            for slot in range(factors.shape[1]):
+                value = np.float64(values[leaf, slot]) + 0.0
+                is_filled, bits = value == value, ~_get_bits(value)  # 0 is the empty cell
+                minutes = np.floor(value * _MINUTES_PER_DAY + _MINUTE_TOLERANCE)
+                rounded = np.float32(minutes if is_date else value)
+                form = find_float_form(abs(value), max_stable_size)
+                factor = factors[leaf, slot] if is_filled else zero
+                cells[leaf, slot] = bits if is_filled else zero
+                form_sum += factor * np.uint64(form)
+                stable_sum += (zero if form == NO_FORM else factor) * mix_bits(bits)
+                rounded_sum += factor * mix_bits(~_get_bits(np.float64(rounded)))
+                filled_count += np.uint64(is_filled)
+                stable_count += np.uint64(form != NO_FORM)
+            nodes[leaf, FORM_SUM], nodes[leaf, STABLE_SUM] = form_sum, stable_sum
+            nodes[leaf, FILLED_COUNT], nodes[leaf, STABLE_COUNT] = filled_count, stable_count
+            nodes[leaf, ROUNDED_SUM] = rounded_sum
         _finish_column(cells, nodes, edges[columns[index]])
 
 
 @compile_kernel(
     "void(Array(int64, 1, 'C', readonly=True), Array(uint8, 1, 'C', readonly=True),"
-    f" Array(uint64, 1, 'C', readonly=True), {_OUTPUT_TYPES})"
+    " Array(uint64, 1, 'C', readonly=True), uint64[:, ::1])"
 )
+def _encode_texts(offsets: Int64Array, content: Bytes, hashes: Words, entries: Words) -> None:
+    """Give text i the entry i + 1: its cell's two words, its form, and its term of STABLE_SUM.
+
+    hashes has two words for each text of more than _MAX_INLINE_BYTES.
+    """
+    entries.fill(0)
+    hash_count = 0
+    for row in range(1, len(entries)):
+        start, stop = offsets[row - 1], offsets[row]
+        if start == stop:
+            continue
+        hash_count += stop - start > _MAX_INLINE_BYTES
+        value, decimal_form = parse_decimal(content, start, stop)
+        if not math.isnan(value):
+            form, stable = np.uint64(decimal_form), _get_bits(value)
+            entries[row, 0], tag = stable, _DECIMAL_TAG
+        else:
+            form, stable = find_text_form(content, start, stop)
+            tag = stop - start
+            if tag > _MAX_INLINE_BYTES:
+                entries[row, 0] = hashes[2 * hash_count - 2]
+                entries[row, 1], tag = hashes[2 * hash_count - 1], _HASH_TAG
+            else:
+                address, limit = get_address(content, start), get_address(content, len(content))
+                entries[row, 0] = load_text(address, tag, limit)
+                entries[row, 1] = load_text(address + 8, tag - 8, limit)
+        entries[row, 1] |= np.uint64(tag) << np.uint64(_TAG_SHIFT)
+        entries[row, 2] = form
+        entries[row, 3] = mix_bits(stable) * np.uint64(form != np.uint64(NO_FORM))
+
+
+@compile_kernel(f"void(uint64[:, ::1], Array(int32, 2, 'C', readonly=True), {_OUTPUT_TYPES})")
 def _hash_texts(
-    offsets: Int64Array,
-    content: Bytes,
-    hashes: Words,
-    first_index: int,
-    slots: Int64Array,
+    entries: Words,
+    stacked: Int32Array,
+    factors: Words,
+    runs: Int64Array,
     columns: Int64Array,
     leaves: Words,
     edges: Words,
 ) -> None:
-    cells, count = np.empty((leaves.shape[1], MAX_LEAF_WORD_COUNT), np.uint64), 0
+    cells = np.empty((len(factors), MAX_LEAF_WORD_COUNT), np.uint64)
+    codes = np.empty(factors.shape, np.int32)
     for index in range(len(columns)):
-        cells.fill(0)
-        starts, nodes = offsets[index * len(slots) :], leaves[columns[index]]
-        count += _encode_texts(
-            starts, content, hashes[2 * count :], first_index, slots, cells.ravel(), nodes
-        )
+        _spread_rows(stacked[index], runs, -1, codes.ravel())
+        nodes = leaves[columns[index]]
+        for leaf in range(len(factors)):
+            form_sum = stable_sum = filled_count = stable_count = np.uint64(0)
+            for slot in range(LEAF_RECORD_COUNT):
+                row, factor = np.uint32(codes[leaf, slot] + 1), factors[leaf, slot]
+                cells[leaf, 2 * slot], cells[leaf, 2 * slot + 1] = entries[row, 0], entries[row, 1]
+                form_sum += factor * entries[row, 2]
+                stable_sum += factor * entries[row, 3]
+                filled_count += np.uint64(entries[row, 2] > np.uint64(0))
+                stable_count += np.uint64(entries[row, 2] > np.uint64(NO_FORM))
+            nodes[leaf, FORM_SUM], nodes[leaf, STABLE_SUM] = form_sum, stable_sum
+            nodes[leaf, FILLED_COUNT], nodes[leaf, STABLE_COUNT] = filled_count, stable_count
         _finish_column(cells, nodes, edges[columns[index]])
 
 
@@ -192,25 +200,31 @@ class ChunkHasher:
         self._widths = dict(sorted(widths.items()))
         self._columns = {name: index for index, name in enumerate(self._widths)}
         self._records = range(first_index, first_index + len(is_included))
-        self._leaf_start = first_index - first_index % LEAF_RECORD_COUNT
-        self._slots = np.flatnonzero(is_included) + (first_index - self._leaf_start)
-        leaf_count = -(-(self._records.stop - self._leaf_start) // LEAF_RECORD_COUNT)
+        leaf_start = first_index - first_index % LEAF_RECORD_COUNT
+        self._row_count = int(np.count_nonzero(is_included))
+        self._runs = convert_mask_to_ranges(is_included, first_index - leaf_start)
+        leaf_count = -(-(self._records.stop - leaf_start) // LEAF_RECORD_COUNT)
+        self._factors = np.empty((leaf_count, LEAF_RECORD_COUNT), np.uint64)  # of the sums
+        _draw_factors(leaf_start, self._factors.reshape(-1))
         self._leaves = np.zeros((len(widths), leaf_count, NODE_WORD_COUNT), np.uint64)
         self._edges = np.zeros((len(widths), 2, MAX_LEAF_WORD_COUNT), np.uint64)
 
     def add_values(self, names: Sequence[str], stacked: FloatArray, is_date: bool = False) -> None:
         """Add parsed numbers, or dates in days."""
-        stacked = np.ascontiguousarray(stacked).reshape(len(names), len(self._slots))
+        stacked = np.ascontiguousarray(stacked).reshape(len(names), self._row_count)
         max_size = 0.0 if is_date else _MAX_STABLE_SIZES[stacked.itemsize]
         _hash_values(stacked, max_size, is_date, *self._list_outputs(names))
 
-    def add_cells(self, names: Sequence[str], stacked: pa.Array) -> None:
-        """Add cells of any type."""
-        assert len(stacked) == len(names) * len(self._slots), f"{names} have {len(stacked)} cells"
-        texts, outputs = _convert_to_texts(stacked), self._list_outputs(names)
-        offsets, content = get_text_buffers(texts)
-        _hash_texts(offsets, content, _hash_long_texts(texts), *outputs)
-        if pa.types.is_floating(stacked.type):  # such as seconds that a tool saves as ticks
+    def add_cells(
+        self, names: Sequence[str], values: pa.Array, codes: Int32Array | None = None
+    ) -> None:
+        """Add cells of any type: values, or with codes, values[codes]."""
+        codes = np.arange(len(values), dtype=np.int32) if codes is None else codes
+        texts, outputs = _convert_to_texts(values), self._list_outputs(names)
+        entries = allocate_array((len(texts) + 1, 4), np.uint64)
+        _encode_texts(*get_text_buffers(texts), _hash_long_texts(texts), entries)
+        _hash_texts(entries, codes.reshape(len(names), self._row_count), *outputs)
+        if pa.types.is_floating(values.type):  # such as seconds that a tool saves as ticks
             self._leaves[outputs[2], :, FORM_SUM] *= np.uint64(_FLOAT_FORM_FACTOR)
 
     def build_tree(self) -> CellTree:
@@ -218,9 +232,9 @@ class ChunkHasher:
 
     def _list_outputs(
         self, names: Sequence[str]
-    ) -> tuple[int, Int64Array, Int64Array, Words, Words]:
+    ) -> tuple[Words, Int64Array, Int64Array, Words, Words]:
         columns = np.array([self._columns[name] for name in names], np.int64)
-        return self._leaf_start, self._slots, columns, self._leaves, self._edges
+        return self._factors, self._runs, columns, self._leaves, self._edges
 
 
 def _convert_to_texts(cells: pa.Array) -> pa.Array:

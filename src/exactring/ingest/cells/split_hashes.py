@@ -29,6 +29,7 @@ from exactring.ingest.sources.chunk import Chunk, Mask
 from exactring.ingest.sources.file_hashes import SourceHasher
 from exactring.ingest.sources.source_reader import get_reader
 from exactring.ingest.values.numbers import parse_numbers
+from exactring.ingest.values.text import list_distinct_cells
 
 
 class SplitHashes(msgspec.Struct, frozen=True):
@@ -53,7 +54,7 @@ class InputHashes(NamedTuple):
 
 
 def start_chunk_hasher(plan: ReadPlan, records: IncludedRecords) -> ChunkHasher:
-    """Return a hasher of the used columns, to which the caller adds the numeric features."""
+    """Return a hasher of the used columns, to which the caller adds the features."""
     names = [name for name, kind in plan.feature_kinds.items() if kind != "text"]
     names += filter(None, [plan.weight])
     return ChunkHasher(names, _list_used_names(plan), records.first_index, records.is_included)
@@ -61,7 +62,7 @@ def start_chunk_hasher(plan: ReadPlan, records: IncludedRecords) -> ChunkHasher:
 
 def finish_chunk_hasher(hasher: ChunkHasher, plan: ReadPlan, chunk: Chunk) -> CellTree:
     """Add the other used columns of chunk, which has the included rows."""
-    names = {x for x in _list_used_names(plan) if plan.feature_kinds.get(x, "text") == "text"}
+    names = _list_used_names(plan) - plan.feature_kinds.keys()
     if plan.weight is not None and plan.weight in names:
         hasher.add_values([plan.weight], parse_numbers(chunk.get_column(plan.weight, plan.rules)))
         names.remove(plan.weight)
@@ -182,7 +183,11 @@ def _add_columns(hasher: ChunkHasher, chunk: Chunk, names: set[str], plan: ReadP
         has_bytes = pa.types.is_dictionary(data_type) and is_byte_type(data_type.value_type)
         groups.setdefault(name if has_bytes else data_type, []).append(name)
     for group in groups.values():
-        hasher.add_cells(group, chunk.stack_columns(group, plan.rules).cells)
+        cells = (column := chunk.stack_columns(group, plan.rules)).cells
+        if pa.types.is_boolean(cells.type) or pa.types.is_date(cells.type):  # they repeat
+            hasher.add_cells(group, *list_distinct_cells(column))
+        else:
+            hasher.add_cells(group, cells)
 
 
 def _list_used_names(plan: ReadPlan) -> set[str]:

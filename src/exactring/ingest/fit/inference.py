@@ -183,6 +183,8 @@ class KindProfiles:
         is_kept = convert_to_mask(pc.less_equal(pc.binary_length(texts), _MAX_LENGTH))
         is_kept = is_kept & _match_texts(texts, _build_any_pattern(self._known))
         texts, columns = texts.filter(is_kept), columns[is_kept]
+        if len(texts) == 0:  # Arrow would still compile each pattern
+            return
         if self._known.knows_number_variants:
             self._add_counts("fraction", columns[_find_exponent_fractions(texts)])
         if self._known.knows_durations and (is_duration := _match_texts(texts, _DURATION)).any():

@@ -17,7 +17,7 @@ from exactring.ingest.plan.read_plan import ReadPlan
 from exactring.ingest.sources.arrow_types import has_text_type, may_hold_text
 from exactring.ingest.sources.chunk import Chunk, convert_to_mask
 from exactring.ingest.values.dates import DAY_OR_MONTH_FIRST
-from exactring.ingest.values.key_shapes import split_by_shape
+from exactring.ingest.values.key_shapes import may_have_marks, split_by_shape
 from exactring.ingest.values.missing_evidence import remove_missing_evidence
 from exactring.ingest.values.notation import DATE_ORDER_PATTERNS, MARK_PATTERNS
 from exactring.ingest.values.number_shapes import (
@@ -132,6 +132,8 @@ def _iterate_stacks(plan: ReadPlan, chunk: Chunk) -> Iterator[tuple[_Questions, 
             # An exclusion or a stored key type may compare a column of any kind as dates.
             has_dates = kind == "date" or key_kind is not None
             questions = _Questions("number" in (kind, key_kind), has_dates, kind in ("text", None))
+            if not (has_dates or questions.has_numbers) and _lacks_marks(chunk.table[name]):
+                continue
             # One column of bytes that are no text would make its whole stack none.
             value_type = data_type.value_type if pa.types.is_dictionary(data_type) else data_type
             type_key = data_type if value_type in (pa.string(), pa.large_string()) else name
@@ -141,6 +143,10 @@ def _iterate_stacks(plan: ReadPlan, chunk: Chunk) -> Iterator[tuple[_Questions, 
         if has_text_type(cells := chunk.stack_columns(group, plan.rules).cells):
             cells = cells if plan.stored.removes_text_guards else remove_text_guards(cells)
             yield questions, _Stack(group, cells.cast(pa.large_string()))
+
+
+def _lacks_marks(cells: pa.ChunkedArray) -> bool:
+    return has_text_type(cells) and not any(map(may_have_marks, cells.chunks))
 
 
 def _collect_shapes(plan: ReadPlan, stack: _Stack) -> list[int]:

@@ -6,7 +6,7 @@ from pathlib import Path
 
 import numpy as np
 
-from exactring.ingest.features import FeatureParser, NumericKind, ValueObserver
+from exactring.ingest.features import CellObserver, FeatureParser, NumericKind
 from exactring.ingest.fit.labels import LabelValues
 from exactring.ingest.fit.vocabularies.stored import StoredVocabularies
 from exactring.ingest.fit.weight_rounding import WeightRounding
@@ -84,9 +84,8 @@ class RowParser:
         self,
         records: IncludedRecords,
         selection: Selection,
-        observe_values: ValueObserver | None = None,
+        observer: CellObserver | None = None,
     ) -> ParsedRows:
-        """observe_values is that of FeatureParser.parse_chunk."""
         plan, rules, chunk = self._plan, self._rules, records.chunk
         labels, texts = parse_labels(chunk.get_column(plan.label, rules), *plan.label_values)
         self.seen_labels.update(texts)
@@ -95,7 +94,7 @@ class RowParser:
             scaled = scale_weights(chunk.get_column(plan.read_plan.weight, rules))
             self.weight_rounding.add_weights(scaled, labels)
             weights[:] = round_weights(scaled)
-        features = self._parser.parse_chunk(chunk, observe_values)
+        features = self._parser.parse_chunk(chunk, observer)
         if plan.vocabularies is not None:
             find_categories = plan.vocabularies.find_categories
             refuse_ambiguous_categories(chunk, plan.categorical_names, rules, find_categories)

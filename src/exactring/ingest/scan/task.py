@@ -212,7 +212,7 @@ class _Scanner:
         )
         included.refuse_footer()
         try:
-            rows = self._parser.parse_rows(records, selection, hasher.add_values)
+            rows = self._parser.parse_rows(records, selection, hasher)
         except CellError as error:
             values, found = self._inspect_cells(included)
             problems += found or [Problem(str(error), error.column_name)]

@@ -47,8 +47,8 @@ class Column:
     notation: Notation = field(default_factory=Notation)
     describe_row: Callable[[int], str] = "value {}".format
     stacked_names: Sequence[str] = ()  # if cells holds several columns end to end
-    # The result of encode_texts, once it was called
-    encodings: list[Any] = field(default_factory=list, init=False, repr=False, compare=False)
+    # The results of encode_texts and list_distinct_cells, once they were called
+    encodings: dict[str, Any] = field(default_factory=dict, init=False, repr=False, compare=False)
 
     def take_rows(self, rows: Int64Array) -> "Column":
         """Return the column of the given increasing row numbers."""
@@ -146,9 +146,18 @@ class Chunk:
         column = Column(
             name, self.spellings[name], cells, rules, self.notation, self.describe_row, names
         )
-        if self.rows is None:
+        if (rows := self.rows) is None:
             return column
-        return column.take_rows((np.arange(len(names))[:, None] * row_count + self.rows).ravel())
+        mask = np.zeros(row_count, np.bool_)
+        mask[rows] = True
+        bits = pa.py_buffer(np.packbits(np.tile(mask, len(names)), bitorder="little"))
+        # Unlike take, filter copies runs of rows.
+        cells = cells.filter(pa.Array.from_buffers(pa.bool_(), len(cells), [None, bits]))
+        return replace(
+            column,
+            cells=simplify_cells(cells),  # the other rows' bytes may be no text
+            describe_row=lambda row: self.describe_row(int(rows[row % len(rows)])),
+        )
 
     def refuse_footer(self) -> None:
         """Raise InputError if the chunk includes a row of totals or another summary.

@@ -18,11 +18,20 @@ from exactring.datasets.manifest import ValueRules
 from exactring.datasets.stored_notation import StoredNotation
 from exactring.datasets.stored_schema import StoredSchema
 from exactring.ingest.sources.arrow_types import TICKS_PER_SECOND, has_text_type
-from exactring.ingest.sources.chunk import CellError, Column, convert_to_mask, convert_to_numpy
+from exactring.ingest.sources.chunk import (
+    CellError,
+    Column,
+    Mask,
+    convert_to_mask,
+    convert_to_numpy,
+)
+from exactring.ingest.sources.lines import get_text_buffers
 from exactring.ingest.values.date_patterns import parse_iso_time
 from exactring.ingest.values.key_shapes import may_have_marks, split_by_shape
+from exactring.ingest.values.key_tables import KeyTable
 from exactring.ingest.values.unicode_forms import normalize_text
-from exactring.job.arrays import Int32Array
+from exactring.job.arrays import Bytes, Int32Array, Int64Array
+from exactring.kernels.jit import compile_kernel
 
 DEFAULT_MISSING_VALUES = (
     *("NA", "N/A", "n/a", "na", "#N/A", "<NA>", "NaN", "nan", "NAN", "NaT"),
@@ -32,6 +41,7 @@ DEFAULT_MISSING_VALUES = (
 SPACES = " \t\r\n\0\u00a0\u2009\u202f\u3000\ufeff"
 _TO_PLAIN_SPACES = str.maketrans(SPACES, " " * len(SPACES))
 _MAX_FEW_TEXT_COUNT = 64  # Python rewrites these in less time than Arrow compiles a pattern
+_SPACE, _TILDE, _ZERO, _NINE, _LOWER_A, _LOWER_F, _LOWER_T, _LOWER_Z = b" ~09aftz"
 _MIDNIGHT = r"^(\d{4}-\d\d-\d\d)[ T]00:00:00(\.0+)?$"
 _FRACTION = r"-?(?:0|[1-9]\d*)\.\d*0"
 _SCIENTIFIC = r"-?[0-9](?:\.\d+[eE][-+]?|[eE][-+])\d{1,3}"  # but 1E5 may be a code
@@ -168,17 +178,64 @@ def _has_comma_number(values: tuple[str, ...]) -> bool:
 
 def encode_texts(column: Column) -> tuple[pa.Array, Int32Array]:
     """Return (texts, codes), where row i has texts[codes[i]]: canonical, or null if missing."""
-    if not column.encodings:
-        column.encodings.append(_encode_cells(column))
-    texts, codes = column.encodings[0]
+    if "texts" not in column.encodings:
+        column.encodings["texts"] = _encode_cells(column)
+    texts, codes = column.encodings["texts"]
     return texts, codes
+
+
+def list_distinct_cells(column: Column) -> tuple[pa.Array, Int32Array]:
+    """Return (values, codes), where row i has values[codes[i]]. Raises pa.ArrowException."""
+    if "cells" not in column.encodings:
+        column.encodings["cells"] = _encode_dictionary(column.cells)
+    values, codes = column.encodings["cells"]
+    return values, codes
+
+
+def _encode_dictionary(cells: pa.Array) -> tuple[pa.Array, Int32Array]:
+    if not has_text_type(cells) or len(cells) <= _MAX_FEW_TEXT_COUNT:
+        encoded = pc.dictionary_encode(cells, null_encoding="encode")
+        return encoded.dictionary, convert_to_numpy(encoded.indices)
+    table, is_null = KeyTable(len(cells)), np.zeros(len(cells), np.int32)
+    if cells.null_count:  # as a key of another column, a null differs from the empty text
+        is_null[:], cells = convert_to_mask(cells.is_null()), cells.fill_null("")
+    codes = table.add_keys(cells.cast(pa.large_string()), is_null)
+    values, is_null = table.list_keys()
+    return pc.if_else(is_null > 0, None, values) if is_null.any() else values, codes
+
+
+@compile_kernel(
+    "void(Array(int64, 1, 'C', readonly=True), Array(uint8, 1, 'C', readonly=True), boolean[::1])"
+)
+def _match_doubtful_texts(offsets: Int64Array, content: Bytes, is_doubtful: Mask) -> None:
+    """Clear the texts of printable ASCII that have no outer space, and fail _NEEDS_REWRITING."""
+    for row in range(len(is_doubtful)):
+        start, stop = offsets[row], offsets[row + 1]
+        is_doubtful[row] = False
+        if start == stop:
+            continue
+        letter = np.int64(content[start]) | _SPACE
+        if (letter >= _LOWER_A) & (letter <= _LOWER_Z):
+            may_be_flag = (stop - start <= 5) & ((letter == _LOWER_F) | (letter == _LOWER_T))
+            is_doubtful[row] = may_be_flag | (content[stop - 1] == _SPACE)
+            continue
+        for offset in range(start, stop):
+            is_doubtful[row] |= (content[offset] < _ZERO) | (content[offset] > _NINE)
+
+
+def _rewrite_texts(texts: pa.Array, canonicalize: Callable[[str], str]) -> pa.Array:
+    texts = pc.utf8_trim(texts, SPACES)
+    needs_rewriting = convert_to_mask(pc.match_substring_regex(texts, _NEEDS_REWRITING))
+    if not needs_rewriting.any():
+        return texts
+    rewritten = build_text_array(map(canonicalize, texts.filter(needs_rewriting).to_pylist()))
+    return pc.replace_with_mask(texts, needs_rewriting, rewritten)
 
 
 def _encode_cells(column: Column) -> tuple[pa.Array, Int32Array]:
     applies_mark = bool(column.notation.applies_mark_to_keys and column.rules.canonical_form)
     try:
-        encoded = pc.dictionary_encode(column.cells, null_encoding="encode")
-        values = encoded.dictionary
+        values, codes = list_distinct_cells(column)
         if applies_mark and has_text_type(values):
             values = _apply_decimal_mark(column, _add_leading_zeros(column, values))
         texts = _convert_to_texts(values, column.rules)
@@ -188,7 +245,7 @@ def _encode_cells(column: Column) -> tuple[pa.Array, Int32Array]:
     if applies_mark and _has_comma_number(missing_values):
         mark = column.notation.find_missing_value_mark(column.name)
         missing_values = list_missing_keys(column.rules, column.name, mark)
-    return _remove_missing(texts, missing_values), convert_to_numpy(encoded.indices)
+    return _remove_missing(texts, missing_values), codes
 
 
 def _add_leading_zeros(column: Column, values: pa.Array) -> pa.Array:
@@ -251,12 +308,15 @@ def _convert_to_texts(values: pa.Array, rules: ValueRules) -> pa.Array:
     canonicalize = get_canonicalizer(rules)
     if len(values) <= _MAX_FEW_TEXT_COUNT:
         return build_text_array(text and canonicalize(text) for text in values.to_pylist())
-    texts = pc.utf8_trim(values, SPACES).cast(pa.large_string())
-    needs_rewriting = convert_to_mask(pc.match_substring_regex(texts, _NEEDS_REWRITING))
-    if not needs_rewriting.any():
+    offsets, content = get_text_buffers(texts := values.cast(pa.large_string()))
+    used = content[offsets[0] : offsets[-1]]
+    if used.min(initial=_SPACE) < _SPACE or used.max(initial=0) > _TILDE:
+        return _rewrite_texts(texts, canonicalize)
+    _match_doubtful_texts(offsets, content, is_doubtful := np.empty(len(texts), np.bool_))
+    if not is_doubtful.any():
         return texts
-    rewritten = build_text_array(map(canonicalize, texts.filter(needs_rewriting).to_pylist()))
-    return pc.replace_with_mask(texts, needs_rewriting, rewritten)
+    rewritten = _rewrite_texts(doubtful := texts.filter(is_doubtful), canonicalize)
+    return texts if rewritten == doubtful else pc.replace_with_mask(texts, is_doubtful, rewritten)
 
 
 def has_date_type(cells: pa.Array) -> bool:

@@ -327,10 +327,10 @@ def match_valid_cells(column: Column, match_cells: Callable[[Column], Mask]) -> 
     is_match, is_invalid = np.zeros((2, len(column.cells)), np.bool_)
     while len(rows := np.flatnonzero(~is_invalid)) > 0:
         part = replace(column, notation=column.notation.copy_without_history())
-        part.encodings.extend(column.encodings)
+        part.encodings.update(column.encodings)
         try:
             is_match[rows] = match_cells(part.take_rows(rows))
-            column.encodings[:] = part.encodings
+            column.encodings.update(part.encodings)
             break
         except CellError as error:
             is_invalid[rows if error.is_invalid is None else rows[error.is_invalid]] = True

@@ -3,6 +3,7 @@
 import threading
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import ExitStack, closing
+from itertools import pairwise
 from pathlib import Path
 from typing import BinaryIO, NamedTuple
 
@@ -11,21 +12,54 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from exactring.engines.parallel import OrderedPool
+from exactring.engines.shared_files import worker_files
 from exactring.errors import InputError
 from exactring.ingest.features import Features
-from exactring.ingest.fit.vocabularies.vocabulary import assign_partitions, index_keys
 from exactring.ingest.sources.chunk import Column, convert_to_numpy
 from exactring.ingest.sources.lines import get_text_buffers
+from exactring.ingest.values.key_tables import KeyTable
 from exactring.ingest.values.text import build_text_array, encode_texts
-from exactring.job.arrays import Int32Array, Int64Array
+from exactring.job.arrays import Bytes, Int32Array, Int64Array
+from exactring.kernels.jit import compile_kernel
 from exactring.system.files import open_output
 
-MAX_PENDING_KEY_COUNT = 1 << 18
-_MAX_PENDING_BATCH_COUNT = 256
+MAX_PENDING_KEY_COUNT = 1 << 19
+_REMOTE_PENDING_FACTOR = 4  # on a cluster, a spill costs network traffic
 PARTITION_COUNT = 16
 _MAX_WHOLE_READ_BYTES = 16 << 20
 _SCHEMA = pa.schema({"key": pa.large_string(), "column": pa.int32(), "count": pa.int64()})
 _READ_OPTIONS = pa.ipc.IpcReadOptions(use_threads=False)
+
+
+@compile_kernel(
+    "void(int32[::1], Array(int64, 1, 'C', readonly=True), Array(int64, 1, 'C', readonly=True),"
+    " int64[::1])"
+)
+def _add_counts(
+    indices: Int32Array, offsets: Int64Array, counts: Int64Array, totals: Int64Array
+) -> None:
+    """The empty key is missing, and keeps a total of 0."""
+    for row in range(len(indices)):
+        totals[np.uint32(indices[row])] += counts[row] * (offsets[row] < offsets[row + 1])
+
+
+class _Totals:
+    def __init__(self) -> None:
+        self.table, self._counts = KeyTable(), np.zeros(0, np.int64)
+
+    def add_counts(self, counts: pa.RecordBatch) -> None:
+        keys, columns, added = counts["key"], *map(convert_to_numpy, counts.columns[1:])
+        indices = self.table.add_keys(keys, columns)
+        if len(self._counts) < len(self.table):
+            self._counts = np.pad(self._counts, (0, len(self.table)))
+        _add_counts(indices, get_text_buffers(keys)[0], added, self._counts)
+
+    def list_partitions(self, seed: int, partition_count: int) -> list[pa.RecordBatch]:
+        order, bounds = self.table.partition_keys(seed, partition_count)
+        totals = self._counts.take(order)
+        counts = build_counts(*self.table.list_keys(order), totals)
+        parts = ((counts[start:stop], totals[start:stop]) for start, stop in pairwise(bounds))
+        return [part if sums.all() else part.filter(sums > 0) for part, sums in parts]
 
 
 class KeyCounter:
@@ -39,7 +73,9 @@ class KeyCounter:
         self._paths = [Path(f"{spill_path}-{index}") for index in range(PARTITION_COUNT)]
         self._depth = depth
         self._pending_lock, self._spill_lock = threading.Lock(), threading.Lock()
-        self._pending: list[pa.RecordBatch] = []
+        self._pending, self._limit = _Totals(), MAX_PENDING_KEY_COUNT
+        if worker_files.get() is not None:
+            self._limit *= _REMOTE_PENDING_FACTOR
         self._files = ExitStack()
         self._writers: list[BinaryIO] = []
 
@@ -61,26 +97,15 @@ class KeyCounter:
 
     def add_counts(self, counts: pa.RecordBatch) -> None:
         with self._pending_lock:
-            self._pending.append(counts)
-            row_count = sum(map(len, self._pending))
-            if row_count < MAX_PENDING_KEY_COUNT and len(self._pending) < _MAX_PENDING_BATCH_COUNT:
+            self._pending.add_counts(counts)
+            if len(self._pending.table) < self._limit:
                 return
-            full, self._pending = self._pending, []
-        merged = _merge_counts(full)  # outside the lock, so that other threads go on
-        if 2 * merged.num_rows > MAX_PENDING_KEY_COUNT:
-            self._spill_counts(merged)
-        else:
-            with self._pending_lock:
-                self._pending.append(merged)
+            full, self._pending = self._pending, _Totals()
+        self._write_partitions(full.list_partitions(self._depth, PARTITION_COUNT))
 
     def _spill_pending(self) -> None:
-        counts, self._pending = _merge_counts(self._pending), []
-        self._spill_counts(counts)
-
-    def _spill_counts(self, counts: pa.RecordBatch) -> None:
-        columns = convert_to_numpy(counts["column"])
-        partitions = assign_partitions(counts["key"], columns, self._depth, PARTITION_COUNT)
-        self._write_partitions(split_counts(counts, partitions, PARTITION_COUNT))
+        totals, self._pending = self._pending, _Totals()
+        self._write_partitions(totals.list_partitions(self._depth, PARTITION_COUNT))
 
     def _write_partitions(self, parts: list[pa.RecordBatch]) -> None:
         messages = [part.serialize() for part in parts]
@@ -93,10 +118,10 @@ class KeyCounter:
 
     def list_partitions(self) -> list[Iterable[pa.RecordBatch]]:
         """End the counting. Each partition yields the totals of its keys, and may be lazy."""
-        counts, self._pending = _merge_counts(self._pending), []
         if not self._writers:
-            return [[counts]]
-        self._spill_counts(counts)
+            totals, self._pending = self._pending, _Totals()
+            return [totals.list_partitions(self._depth, 1)]
+        self._spill_pending()
         self.close()
         return [self._sum_partition(path) for path in self._paths]
 
@@ -180,15 +205,6 @@ def build_table(parts: list[pa.RecordBatch]) -> pa.Table:
     return pa.Table.from_batches(parts, _SCHEMA)
 
 
-def _merge_counts(parts: list[pa.RecordBatch]) -> pa.RecordBatch:
-    """Return the total of each key, except for the missing ones."""
-    texts, columns, counts = (cells.combine_chunks() for cells in build_table(parts).columns)
-    _, first_rows = index_keys(texts, convert_to_numpy(columns))
-    totals = sum_groups(first_rows, convert_to_numpy(counts), len(texts))
-    is_kept = np.logical_and(totals, np.diff(get_text_buffers(texts)[0]))
-    return build_counts(texts, columns, totals).filter(is_kept)
-
-
 def sum_groups(groups: np.ndarray, counts: Int64Array, group_count: int) -> Int64Array:
     """The sums are exact below 2**53. Unlike np.add.at, np.bincount releases the GIL."""
     return np.bincount(groups, counts, group_count).astype(np.int64)
@@ -203,8 +219,41 @@ def split_counts(
     return list(map(counts.slice, starts.tolist(), sizes.tolist()))
 
 
+@compile_kernel(
+    "void(Array(int64, 1, 'C', readonly=True), Array(uint8, 1, 'C', readonly=True), uint64[::1])"
+)
+def _read_prefixes(offsets: Int64Array, content: Bytes, prefixes: np.ndarray) -> None:
+    """Read as a big-endian number the 8 bytes after those that all texts start with."""
+    common_size = offsets[1] - offsets[0]
+    for row in range(len(prefixes)):
+        limit, common_size = min(common_size, offsets[row + 1] - offsets[row]), 0
+        while common_size < limit:
+            if content[offsets[row] + common_size] != content[offsets[0] + common_size]:
+                break
+            common_size += 1
+    for row in range(len(prefixes)):
+        prefix = 0
+        for offset in range(offsets[row] + common_size, offsets[row] + common_size + 8):
+            byte = content[np.uint64(offset)] if offset < offsets[row + 1] else 0
+            prefix = prefix << 8 | int(np.int64(byte))
+        prefixes[row] = prefix
+
+
 def keep_most_frequent(counts: pa.Table, max_key_count: int) -> pa.Table:
-    """Return the max_key_count first keys by falling count, then by UTF-8 bytes."""
-    counts = counts.combine_chunks()
-    order = pc.sort_indices(counts, [("count", "descending"), ("key", "ascending")])
-    return counts.take(order[:max_key_count])
+    """Return the max_key_count first keys by falling count, then by UTF-8 bytes.
+
+    NumPy sorts numbers several times as fast as Arrow sorts texts, which only decides the ties.
+    """
+    if len(counts := counts.combine_chunks()) == 0:
+        return counts
+    keys, prefixes = counts["key"].chunk(0), np.empty(len(counts), np.uint64)
+    _read_prefixes(*get_text_buffers(keys), prefixes)
+    order = np.argsort(prefixes)
+    is_tie = np.pad(np.diff(prefixes.take(order)) == 0, 1)
+    tied = order[is_tied := is_tie[1:] | is_tie[:-1]]
+    order[is_tied] = tied[convert_to_numpy(pc.sort_indices(keys.take(tied)))]
+    totals = convert_to_numpy(counts["count"].chunk(0)).take(order)
+    ranks = np.argsort(~np.minimum(totals, 0xFFFF).astype(np.uint16), kind="stable")  # by radix
+    largest = ranks[: np.count_nonzero(totals >= 0xFFFF)]
+    largest[:] = largest[np.argsort(-totals[largest], kind="stable")]
+    return counts.take(order.take(ranks[:max_key_count]))

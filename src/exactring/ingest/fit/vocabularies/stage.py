@@ -43,12 +43,13 @@ from exactring.ingest.fit.vocabularies.stored import (
     refuse_respelling,
 )
 from exactring.ingest.fit.vocabularies.totals import KeyTotals
-from exactring.ingest.fit.vocabularies.vocabulary import index_keys
+from exactring.ingest.fit.vocabularies.vocabulary import list_first_rows
 from exactring.ingest.keys.accounting import Account
 from exactring.ingest.keys.erasure import find_erased_keys
 from exactring.ingest.keys.key_hashes import hash_keys
 from exactring.ingest.options import PrepareOptions
 from exactring.ingest.sources.lines import export_texts, import_texts
+from exactring.ingest.values.key_tables import KeyTable
 from exactring.job.arrays import Int64Array
 from exactring.object_store.exclusive_upload import DirectoryUpload
 from exactring.system.files import replace_durably
@@ -149,7 +150,8 @@ def _update_vocabulary(
     column, lines, options = stored.columns[index], stored.read_lines(index), plan.options
     result = FittedVocabulary(column, [])
     counts = _read_stored_counts(totals, index, len(lines))
-    is_kept = index_keys(lines, np.zeros(len(lines), np.int32))[1] == np.arange(len(lines))
+    is_kept = np.zeros(len(lines), np.bool_)
+    is_kept[list_first_rows(KeyTable().add_keys(lines, np.zeros(len(lines), np.int32)))] = True
     added = build_table([])
     if not options.keep_vocabularies:
         assert plan.account is not None
