@@ -28,6 +28,7 @@ Result = TypeVar("Result")
 
 # The interval is a quarter of the time so far, so a short command pays for few checkpoints.
 MIN_INTERVAL_S, MAX_INTERVAL_S = 4.0, 60.0
+MAX_READ_FILE_COUNT = 64
 _DIGEST_BYTES = 32
 _DELETION_BATCH_SIZE = 32
 
@@ -119,6 +120,11 @@ class TaskRunner:
                     if is_checkpoint_due(self._start_s, self._saved_s):
                         self._save_checkpoint()
                 yield Completed(self._results[key], self._file_directory / key)
+
+    def split_batches(self, paths: list[Path]) -> list[list[Path]]:
+        """Return groups of paths that are few enough for one task to read."""
+        size = MAX_READ_FILE_COUNT if self.engine.is_distributed else len(paths)
+        return [paths[start : start + size] for start in range(0, len(paths), size)]
 
     def delete_files(self, paths: Sequence[Path]) -> None:
         """Delete the files of tasks. Every task that reads one of them must have run."""

@@ -18,6 +18,7 @@ from exactring.ingest.fit.quantiles import fit_levels
 from exactring.ingest.fit.value_samples import (
     MAX_RANK,
     list_column_groups,
+    thin_candidates,
     unite_candidates,
     write_candidates,
 )
@@ -57,12 +58,17 @@ def fit_numeric_columns(
 
 def fit_candidates(runner: TaskRunner, plan: ScanPlan, paths: list[Path]) -> list[FittedNumeric]:
     """Fit the candidates in the task files paths, whether or not they are complete."""
-    kinds = list(plan.numeric_kinds.items())
+    kinds, identity = list(plan.numeric_kinds.items()), [path.name for path in paths]
+    inputs = dict.fromkeys(list_column_groups(len(kinds)), paths)
+    if len(batches := runner.split_batches(paths)) > 1:
+        tasks = [Task((group.start, x[0].name), (x, group)) for group in inputs for x in batches]
+        thinned = iter(list(runner.run_tasks(thin_candidates, identity, tasks)))
+        inputs = {group: [next(thinned).path for _ in batches] for group in inputs}
     tasks = [
-        Task(group.start, (paths, group, dict(kinds[group.start : group.stop])))
-        for group in list_column_groups(len(kinds))
+        Task(group.start, (group_paths, group, dict(kinds[group.start : group.stop])))
+        for group, group_paths in inputs.items()
     ]
-    completed = runner.run_tasks(_fit_group, [path.name for path in paths], tasks)
+    completed = runner.run_tasks(_fit_group, identity, tasks)
     return [item for group in completed for item in group.result]
 
 

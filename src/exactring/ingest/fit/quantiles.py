@@ -187,13 +187,44 @@ class QuantileSampler:
                 samples = self._reserve_samples(columns, len(rows))
                 _extend_samples(values[columns], rows, ranks, *samples, self._states[columns])
 
-    def add_ranked_values(self, values: Float32Array, ranks: Bytes, offsets: Int64Array) -> None:
-        """Add to each column i the values from offsets[i] to offsets[i + 1]."""
+    def add_ranked_values(
+        self,
+        values: Float32Array,
+        ranks: Bytes,
+        offsets: Int64Array,
+        min_ranks: Int64Array | None = None,
+    ) -> None:
+        """Add to each column i the values from offsets[i] to offsets[i + 1].
+
+        min_ranks are those to which another sampler has thinned them. They are not thread-safe.
+        """
+        for column, rank in enumerate([] if min_ranks is None else min_ranks):
+            if rank > self.get_rank(column):
+                kept_values, kept_ranks = self._get_sample(column)
+                count = len(kept := np.flatnonzero(kept_ranks >= rank))
+                kept_values[:count], kept_ranks[:count] = kept_values[kept], kept_ranks[kept]
+                self._states[column] = count, rank
         rows, row_count = np.arange(len(values)), int(np.diff(offsets).max())
         for lock, columns in self._locks:
             with lock:
                 state = *self._reserve_samples(columns, row_count), self._states[columns]
                 _extend_ragged_samples(values, rows, ranks, offsets[columns.start :], *state)
+
+    def export_ranked_values(self) -> tuple[Float32Array, Bytes, Int64Array, Int64Array]:
+        """Return the arguments of add_ranked_values."""
+        values, ranks = zip(*map(self._get_sample, range(len(self._states))), strict=True)
+        sizes, min_ranks = self._states.T
+        return (
+            np.concatenate(values),
+            np.concatenate(ranks),
+            np.append(0, sizes.cumsum()),
+            min_ranks,
+        )
+
+    def _get_sample(self, column: int) -> tuple[Float32Array, Bytes]:
+        offset, size = column % _COLUMNS_PER_LOCK, self._states[column, 0]
+        values, ranks = self._samples[column - offset]
+        return values[offset, :size], ranks[offset, :size]
 
     def get_rank(self, column: int) -> int:
         """Return the lowest rank that the column's sample still keeps."""
@@ -211,9 +242,7 @@ class QuantileSampler:
 
     def count_values(self, column: int) -> tuple[Float32Array, Int64Array]:
         """Return a sample's distinct values in increasing order, and their counts."""
-        offset = column % _COLUMNS_PER_LOCK
-        sample = self._samples[column - offset][0][offset]
-        values = sample[: self._states[column, 0]] + np.float32(0)  # no -0.0
+        values = self._get_sample(column)[0] + np.float32(0)  # no -0.0
         return np.unique(values, return_counts=True)
 
 

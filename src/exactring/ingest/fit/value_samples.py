@@ -11,7 +11,7 @@ from pathlib import Path
 
 import numpy as np
 
-from exactring.engines.task_files import TaskFileWriter, read_sections
+from exactring.engines.task_files import TaskFileWriter, read_sections, write_task_file
 from exactring.ingest.features import Float32Array
 from exactring.ingest.fit import quantiles
 from exactring.ingest.sources.chunk import Mask, allocate_array
@@ -21,7 +21,7 @@ from exactring.kernels.jit import compile_kernel
 MAX_RANK = 64
 _GROUP_COUNT, _MAX_GROUP_SIZE = 4, 128  # each group has an entry for each chunk
 # A column's candidates are this share of the rows, within these multiples of the sample's size.
-_CANDIDATE_SHARE, _MIN_MARGIN, _MAX_MARGIN = 1 / 32, 1.25, 32
+_CANDIDATE_SHARE, _MIN_MARGIN, _MAX_MARGIN = 1 / 32, 1.25, 8
 
 
 @compile_kernel("void(float32[:, ::1], int64[::1])")
@@ -104,8 +104,20 @@ def unite_candidates(
 
     A sample is incomplete if write_candidates returned a higher rank for any chunk.
     """
+    sampler = _read_candidates(paths, group)
+    for column in range(len(group)):
+        yield *sampler.count_values(column), sampler.get_rank(column)
+
+
+def thin_candidates(path: Path, paths: Sequence[Path], group: range) -> None:
+    """Write a task file that stands for paths in unite_candidates."""
+    with write_task_file(path) as writer:
+        arrays = _read_candidates(paths, group).export_ranked_values()
+        writer.add_entries({f"sample-{group.start}": arrays})
+
+
+def _read_candidates(paths: Sequence[Path], group: range) -> quantiles.QuantileSampler:
     sampler = quantiles.QuantileSampler(len(group))
     for arrays in read_sections(paths, f"sample-{group.start}"):
         sampler.add_ranked_values(*arrays)
-    for column in range(len(group)):
-        yield *sampler.count_values(column), sampler.get_rank(column)
+    return sampler

@@ -43,7 +43,11 @@ class _MatchedColumn(NamedTuple):
 
 
 def select_rows(
-    key_plan: KeyPlan, rules: ValueRules, chunk: Chunk, is_included: Mask | None = None
+    key_plan: KeyPlan,
+    rules: ValueRules,
+    chunk: Chunk,
+    is_included: Mask | None = None,
+    gathers_evidence: bool = True,
 ) -> Selection:
     """Raises CellError for a cell that does not fit, unless an exclusion selects its row.
 
@@ -61,6 +65,7 @@ def select_rows(
     keys = [lines[name].format_lines() for name in key_plan.key_names]
     if not is_included.all():
         keys = [pc.if_else(is_included, item, None) for item in keys]
+    columns = columns if gathers_evidence else []
     evidence = {x.plan.name: _gather_evidence(x, is_included, chunk.first_index) for x in columns}
     return Selection(is_included, keys, KeyEvidence(evidence))
 

@@ -12,7 +12,8 @@ from exactring.ingest.features import FeatureParser
 from exactring.ingest.fit.inference import KindProfiles
 from exactring.ingest.fit.vocabularies.shuffle import (
     CountWriter,
-    list_partition_groups,
+    Partitions,
+    list_partitions,
     sum_partitions,
 )
 from exactring.ingest.plan.kinds import merge_profiles
@@ -38,8 +39,10 @@ def survey_columns(
     ]
     counted = list(runner.run_tasks(_count_values, (names, plan.exclusion_totals), tasks))
     paths = [item.path for item in counted]
-    groups = list_partition_groups(sum(item.result for item in counted))
-    tasks = [Task([*group], (plan, names, paths, group, spill_directory)) for group in groups]
+    groups = list_partitions(runner, paths, sum(item.result for item in counted))
+    tasks = [
+        Task(group.compute_identity(), (plan, names, group, spill_directory)) for group in groups
+    ]
     classified = runner.run_tasks(_classify_values, [path.name for path in paths], tasks)
     profiles = merge_profiles(item.result for item in classified)
     return {
@@ -65,11 +68,10 @@ def _classify_values(
     _path: Path,
     plan: ReadPlan,
     names: list[str],
-    paths: list[Path],
-    partitions: range,
+    partitions: Partitions,
     spill_directory: Path,
 ) -> dict[str, KindProfile]:
     profiles = KindProfiles(names, get_text_rules(plan.rules))
-    for totals in sum_partitions(paths, partitions, spill_directory):
+    for totals in sum_partitions(partitions, spill_directory):
         profiles.add_texts(totals["key"], convert_to_numpy(totals["column"]))
     return {name: export_profile(profiles, name) for name in names}

@@ -59,12 +59,14 @@ class ScanPlan:
         return match_included_rows(self.key_plan, self.read_plan.rules, chunk)
 
     def select_records(
-        self, chunk: Chunk, refuses_cells: bool = True
+        self, chunk: Chunk, refuses_cells: bool = True, gathers_evidence: bool = True
     ) -> tuple[IncludedRecords, Selection]:
         """The selection has a row for each record, also for those that a rebuild's input lacks."""
         is_given = self.locator is not None or not refuses_cells
         is_included = self.match_included_rows(chunk) if is_given else None
-        selection = select_rows(self.key_plan, self.read_plan.rules, chunk, is_included)
+        selection = select_rows(
+            self.key_plan, self.read_plan.rules, chunk, is_included, gathers_evidence
+        )
         if self.locator is not None:
             records = self.locator.locate_records(chunk)
             return records, restore_selection(selection, records)

@@ -124,7 +124,7 @@ def map_parsed_rows(
     path, parser = plan.scratch_directory / scan.cache_name, RowParser(plan)
 
     def parse_chunk(chunk: Chunk) -> Result:
-        return function(parser.parse_rows(*plan.select_records(chunk)))
+        return function(parser.parse_rows(*plan.select_records(chunk, gathers_evidence=False)))
 
     with ExitStack() as stack:
         try:

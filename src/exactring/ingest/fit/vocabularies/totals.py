@@ -12,8 +12,9 @@ from exactring.engines.task_files import Arrays, TaskFileWriter, write_task_file
 from exactring.engines.task_runner import Completed, Task, TaskRunner
 from exactring.ingest.fit.vocabularies.key_counts import split_counts, sum_groups
 from exactring.ingest.fit.vocabularies.shuffle import (
+    Partitions,
     export_counts,
-    list_partition_groups,
+    list_partitions,
     sum_partitions,
 )
 from exactring.ingest.fit.vocabularies.stored import StoredVocabularies
@@ -40,19 +41,17 @@ def sum_key_counts(
     runner: TaskRunner, plan: ScanPlan, scans: Sequence[Scan], min_count: int
 ) -> list[Completed[KeyTotals]]:
     paths = [scan.path for scan in scans]
-    groups = list_partition_groups(sum(scan.result.written_key_count for scan in scans))
-    tasks = [Task([*group], (plan, paths, group, min_count)) for group in groups]
+    groups = list_partitions(runner, paths, sum(scan.result.written_key_count for scan in scans))
+    tasks = [Task(group.compute_identity(), (plan, group, min_count)) for group in groups]
     return list(runner.run_tasks(_sum_group, [path.name for path in paths], tasks))
 
 
-def _sum_group(
-    path: Path, plan: ScanPlan, paths: list[Path], partitions: range, min_count: int
-) -> KeyTotals:
+def _sum_group(path: Path, plan: ScanPlan, partitions: Partitions, min_count: int) -> KeyTotals:
     column_count = len(plan.categorical_names)
     distinct_counts, value_counts = np.zeros((2, column_count), np.int64)
     classes = []
     with write_task_file(path) as writer:
-        for totals in sum_partitions(paths, partitions, plan.scratch_directory):
+        for totals in sum_partitions(partitions, plan.scratch_directory):
             if plan.vocabularies is not None:
                 totals = _write_stored_keys(writer, plan.vocabularies, totals)
             columns, counts = convert_to_numpy(totals["column"]), convert_to_numpy(totals["count"])
