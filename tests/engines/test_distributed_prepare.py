@@ -67,6 +67,7 @@ def server(services, monkeypatch):
 def cluster(services, server, monkeypatch):
     monkeypatch.setattr("exactring.ingest.scan.stage.MIN_TASK_CELL_COUNT", 1)
     monkeypatch.setattr("exactring.ingest.encode.part_writer.MIN_PARTED_DATASET_BYTES", 0)
+    monkeypatch.setattr(task_runner, "MAX_READ_FILE_COUNT", 2)
     return services[1]
 
 

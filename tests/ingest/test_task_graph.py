@@ -103,6 +103,15 @@ def test_reordered_and_repeated_tasks_change_nothing(preparer, seed):
         assert_engine_gives_the_local_results(preparer, engine, seed)
 
 
+@pytest.mark.usefixtures("use_small_buffers")
+@pytest.mark.parametrize("seed", range(2))
+def test_shuffles_of_two_levels_change_nothing(preparer, seed, monkeypatch):
+    monkeypatch.setattr("exactring.engines.task_runner.MAX_READ_FILE_COUNT", 3 + seed)
+    with Engine(ThreadPoolExecutor(2), 2) as engine:
+        engine.is_distributed = True
+        assert_engine_gives_the_local_results(preparer, engine, seed)
+
+
 def test_tasks_run_in_other_processes(preparer, monkeypatch):
     monkeypatch.setattr("exactring.ingest.scan.stage.MIN_TASK_CELL_COUNT", 1)
     with Engine(ProcessPoolExecutor(2, get_context("spawn")), 2) as engine:

@@ -83,7 +83,7 @@ def describe_filter(column_filter: ColumnFilter) -> dict[str, object]:
     """Values are often erasure requests, so only their count and their hash are kept."""
     if column_filter.values is None:
         return {name: value for name, value in vars(column_filter).items() if value is not None}
-    lines = "".join(f"{value.strip()}\n" for value in column_filter.values)
+    lines = "\n".join([*map(str.strip, column_filter.values), ""])
     return {
         "column": column_filter.column,
         "value_count": len(column_filter.values),

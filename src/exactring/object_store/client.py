@@ -11,6 +11,7 @@ import threading
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager
+from datetime import datetime
 from traceback import walk_tb
 from typing import Any, NamedTuple
 from urllib.parse import urlsplit
@@ -29,6 +30,7 @@ _RESULT_TAGS = {
         ("CompleteMultipartUpload", b"Complete"),
     )
 }
+_LISTED_TIME = re.compile(r"\d{4}-\d\d-\d\dT\d\d:\d\d:\d\d(\.\d+)?Z")
 _CHECKSUM_SETTINGS = "request_checksum_calculation", "response_checksum_validation"
 
 
@@ -223,12 +225,23 @@ def _choose_retry_delay_s(attempt_count: int, **event: Any) -> float | None:
     return None
 
 
+def _parse_time(text: str) -> datetime:
+    """botocore's own parser takes most of the time of a listing."""
+    from botocore.utils import parse_timestamp
+
+    parse_text = datetime.fromisoformat if _LISTED_TIME.fullmatch(str(text)) else parse_timestamp
+    return parse_text(text)
+
+
 def _create_client(limits: RequestLimits) -> Any:
     import boto3
     from botocore import UNSIGNED
     from botocore.config import Config
+    from botocore.session import get_session
 
-    session = boto3.Session(region_name=os.environ.get("AWS_REGION") or None)
+    core = get_session()
+    core.get_component("response_parser_factory").set_parser_defaults(timestamp_parser=_parse_time)
+    session = boto3.Session(region_name=os.environ.get("AWS_REGION") or None, botocore_session=core)
     session.events.register("before-parse.s3", _reject_cut_response)
     session.events.register("before-parse.s3", _reject_gateway_page)
     session.events.register("before-parse.s3", _reject_gateway_redirect)
