@@ -2,6 +2,8 @@
 
 import hashlib
 import json
+import re
+import struct
 
 
 def compute_hash(content):
@@ -62,8 +64,23 @@ def build_key_file(keys, block_size):
     """Return the contents of keys-K.txt and keys-K.index."""
     lines = [f"{key or ''}\n".encode() for key in keys]
     blocks = [b"".join(lines[i : i + block_size]) for i in range(0, len(lines), block_size)]
-    entries = (compute_hash(block) + len(block).to_bytes(8, "little") for block in blocks)
+    entries = (
+        compute_hash(block) + len(block).to_bytes(8, "little") + encode_bounds(block)
+        for block in blocks
+    )
     return b"".join(blocks), b"".join(entries)
+
+
+def encode_bounds(block):
+    lowest, highest, numbers = -(2**63), 2**63 - 1, []
+    for key in filter(None, block.split(b"\n")):
+        if re.fullmatch(rb"0|-?[1-9]\d*", key) and len(key) <= 18:
+            numbers.append(int(key))
+        elif re.fullmatch(rb"[1-9]\d{3}-\d\d-\d\d( .*)?", key):
+            numbers.append(int(key[:10].replace(b"-", b"")))
+        else:
+            numbers += lowest, highest
+    return struct.pack("<qq", min(numbers, default=highest), max(numbers, default=lowest))
 
 
 def read_file(directory, name):

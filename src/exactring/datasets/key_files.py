@@ -11,10 +11,13 @@ import pyarrow.compute as pc
 from exactring.datasets.manifest import Manifest, get_keys_name, read_verified_file
 from exactring.datasets.parts import check_file_size, locate_file
 from exactring.errors import InputError
+from exactring.job.arrays import Int64Array
+from exactring.numerics.sampling.ranges import convert_mask_to_ranges, merge_ranges
 
 BLOCK_RECORD_COUNT = 4096
-INDEX_ENTRY = np.dtype([("digest", "V32"), ("byte_count", "<i8")])  # of one block
+INDEX_ENTRY = np.dtype([("digest", "V32"), ("byte_count", "<i8"), ("bounds", "<i8", 2)])
 _READ_BLOCK_COUNT = 64
+_MAX_GAP_BLOCK_COUNT = 4  # reading through them is cheaper than another request
 
 
 def get_key_index_name(column_index: int) -> str:
@@ -22,7 +25,7 @@ def get_key_index_name(column_index: int) -> str:
 
 
 def describe_block(lines: bytes | memoryview) -> bytes:
-    """Return the INDEX_ENTRY of a block."""
+    """Return the INDEX_ENTRY of a block, without its bounds."""
     return hashlib.sha256(lines).digest() + len(lines).to_bytes(8, "little")
 
 
@@ -38,6 +41,14 @@ class KeyFile:
         self._offsets = np.concatenate([[0], self._entries["byte_count"].cumsum()])
         self._path = directory / get_keys_name(column_index)
         self._file = locate_file(self._path, int(self._offsets[-1]))
+
+    def find_records(self, minimum: int, maximum: int) -> Int64Array:
+        """Return the ranges of the blocks whose bounds overlap these, which must fit an int64."""
+        lowest, highest = self._entries["bounds"].T
+        blocks = convert_mask_to_ranges((lowest <= maximum) & (minimum <= highest), 0)
+        blocks = merge_ranges(blocks + np.array([0, _MAX_GAP_BLOCK_COUNT]))
+        blocks[:, 1] -= _MAX_GAP_BLOCK_COUNT
+        return np.minimum(blocks * BLOCK_RECORD_COUNT, self._record_count)
 
     def iterate_keys(
         self, start: int = 0, stop: int | None = None
@@ -64,9 +75,9 @@ class KeyFile:
         for block in blocks:
             offset, entry = int(self._offsets[block]), self._entries[block]
             lines = memoryview(content)[offset - start :][: entry["byte_count"]]
-            if describe_block(lines) != entry.tobytes():  # it may have been damaged in transit
+            if not entry.tobytes().startswith(describe_block(lines)):  # maybe only in transit
                 lines[:] = self._file.read_range(offset, len(lines))
-                if describe_block(lines) != entry.tobytes():
+                if not entry.tobytes().startswith(describe_block(lines)):
                     raise self._build_error(range(block, block + 1), "differ from the dataset hash")
         try:
             text = pa.array([content], pa.large_binary()).cast(pa.large_string())

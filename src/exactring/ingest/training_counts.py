@@ -9,11 +9,15 @@ from msgspec.structs import astuple
 from exactring.datasets.bitmaps import open_bitmaps
 from exactring.datasets.manifest import TargetTotals, read_manifest, summarize_targets
 from exactring.datasets.targets import sum_targets
+from exactring.engines.parallel import OrderedPool
 from exactring.job.arrays import Int64Array
+from exactring.job.record_sets import list_exclusion_ranges
 from exactring.job.spec import Job, JobPaths, TrainingCounts
 from exactring.numerics.sampling.excluded_records import ExcludedRecords, collect_excluded_records
+from exactring.numerics.sampling.ranges import merge_ranges
 
 _RECORDS_PER_READ = 1 << 16
+_READ_THREAD_COUNT = 8  # they mostly wait for a disk or a store
 
 
 def count_training_records(
@@ -41,8 +45,10 @@ def count_training_records(
 
         reads_included = 2 * after.included_count < data.included_count
         source, read_totals = open_source(job, paths.dataset), np.zeros_like(totals)
-        for indices in _iterate_indices(before, after, reads_included):
-            read_totals += sum_targets(source.read_batch(indices)).astype(object)
+        with OrderedPool(_READ_THREAD_COUNT) as pool:
+            batches = _iterate_indices(job, before, after, reads_included)
+            for sums in pool.map_items(lambda x: sum_targets(source.read_batch(x)), batches):
+                read_totals += sums.astype(object)
         totals = read_totals if reads_included else totals - read_totals
     if manifest:
         names = TargetTotals.__struct_fields__
@@ -58,9 +64,14 @@ def count_training_records(
 
 
 def _iterate_indices(
-    before: ExcludedRecords, after: ExcludedRecords, reads_included: bool
+    job: Job, before: ExcludedRecords, after: ExcludedRecords, reads_included: bool
 ) -> Iterator[Int64Array]:
-    for start in range(0, after.record_count, _RECORDS_PER_READ):
+    exclusions = [item for item in job.exclusions if item.from_step <= 1]
+    ranges = list_exclusion_ranges(exclusions)
+    if reads_included or any(item.bitmap_hash for item in exclusions):
+        ranges = np.array([[0, after.record_count]])
+    reads = merge_ranges((ranges + np.array([0, _RECORDS_PER_READ - 1])) // _RECORDS_PER_READ)
+    for start in (x * _RECORDS_PER_READ for bounds in reads.tolist() for x in range(*bounds)):
         stop = min(start + _RECORDS_PER_READ, after.record_count)
         mask = after.build_mask(start, stop)
         mask = ~mask if reads_included else mask & ~before.build_mask(start, stop)

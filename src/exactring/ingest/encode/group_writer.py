@@ -11,6 +11,7 @@ import numpy as np
 from exactring.datasets import key_files
 from exactring.datasets.manifest import INDEX_NAME, RECORDS_NAME, get_keys_name
 from exactring.datasets.pages import PageLayout, seal_groups
+from exactring.ingest.encode.key_bounds import compute_key_bounds
 from exactring.job.arrays import Bytes, Int64Array
 
 _LINE_FEED = 10
@@ -108,4 +109,5 @@ def _seal_records(layout: PageLayout, records: Bytes, _: Int64Array) -> tuple[By
 
 def _seal_lines(lines: Bytes, boundaries: Int64Array) -> tuple[Bytes, bytes]:
     blocks = (lines[start:stop].data for start, stop in itertools.pairwise(boundaries))
-    return lines, b"".join(map(key_files.describe_block, blocks))
+    pairs = zip(blocks, compute_key_bounds(lines, boundaries).astype("<i8"), strict=True)
+    return lines, b"".join(key_files.describe_block(x) + bounds.tobytes() for x, bounds in pairs)

@@ -9,6 +9,7 @@ import itertools
 import logging
 import re
 from collections.abc import Iterator, Sequence
+from decimal import Decimal
 from functools import partial
 from pathlib import Path
 from typing import NamedTuple
@@ -45,9 +46,10 @@ from exactring.ingest.keys.matching import (
     match_keys,
     unite_masks,
 )
-from exactring.ingest.keys.ranges import list_order_marks
+from exactring.ingest.keys.ranges import get_range_kind, list_order_marks
 from exactring.ingest.keys.selected_records import SelectedRecords
 from exactring.ingest.keys.shapes import match_float_cells
+from exactring.ingest.keys.times import DAY_LENGTH
 from exactring.ingest.options import ColumnFilter, normalize_name
 from exactring.ingest.sources.chunk import Column, Mask
 from exactring.ingest.values.dates import list_date_formats
@@ -55,8 +57,10 @@ from exactring.ingest.values.keys import list_global_codes
 from exactring.ingest.values.notation import FixedNotation
 from exactring.job.arrays import Int64Array
 from exactring.numerics.sampling.excluded_records import ExcludedRecords
+from exactring.numerics.sampling.ranges import merge_ranges
 
 _PART_RECORD_COUNT = 1 << 20
+_MAX_KEY = 2**63 - 1
 _KINDS: dict[KeyType, ColumnKind] = {
     "text": "text",
     "integer": "number",
@@ -167,7 +171,7 @@ def select_job_records(directory: Path, column_filter: ColumnFilter) -> JobSelec
 def match_job_items(
     directory: Path, name: str, items: Sequence[StoredExclusion]
 ) -> Iterator[tuple[int, Mask]]:
-    """Yield for each part of a dataset its first index, and which records items select in a job."""
+    """Yield for parts of a dataset their first index, and which records items select in a job."""
     manifest = read_manifest(directory)
     if name not in (names := [column.name for column in manifest.key_columns]):
         raise MismatchError(
@@ -249,11 +253,37 @@ def _match_parts(
     """has_dates is false if a --date-format may give a text key another date."""
     index = [item.name for item in manifest.key_columns].index(column.name)
     key_file = KeyFile(directory, manifest, index)
-    starts = range(0, manifest.record_count, _PART_RECORD_COUNT)
+    parts = [
+        (start, min(start + _PART_RECORD_COUNT, stop))
+        for first, stop in _find_candidate_records(key_file, manifest, column).tolist()
+        for start in range(first, stop, _PART_RECORD_COUNT)
+    ]
     excluded = open_excluded_records(directory, manifest) if column.excludes_missing else None
     with LocalEngine() as engine:
-        arguments = ((key_file, column, has_dates, excluded, start) for start in starts)
+        arguments = ((key_file, column, has_dates, excluded, *part) for part in parts)
+        starts = (start for start, _ in parts)
         yield from zip(starts, engine.map_tasks(_match_part, arguments), strict=True)
+
+
+def _find_candidate_records(
+    key_file: KeyFile, manifest: Manifest, column: ColumnPlan
+) -> Int64Array:
+    """Return ranges, at least one, outside which no key can be selected or refused."""
+    is_ordered = column.kind != "text" and {*map(get_range_kind, column.ranges)} == {column.kind}
+    if column.given or column.excludes_missing or column.stored.has_large_float32 or not is_ordered:
+        return np.array([[0, manifest.record_count]])
+
+    def convert_end(end: str | None, default: int) -> int:
+        if end is None:
+            return default
+        text = end[:DAY_LENGTH].replace("-", "") if column.kind == "date" else end
+        return int(max(Decimal(-_MAX_KEY), min(Decimal(_MAX_KEY), Decimal(text))))
+
+    found = [
+        key_file.find_records(convert_end(x.minimum, -_MAX_KEY), convert_end(x.maximum, _MAX_KEY))
+        for x in column.ranges
+    ]
+    return merge_ranges(np.vstack([[(0, 1)], *found]))
 
 
 def _match_part(
@@ -262,11 +292,12 @@ def _match_part(
     has_dates: bool,
     excluded: ExcludedRecords | None,
     start: int,
+    stop: int,
 ) -> _PartMatches:
     """A job selects no variant, and no record that `prepare` excluded, whose key is missing."""
     masks, rows, variant_rows, variant_keys, has_missing_keys = [], [], [], [], False
     misordered, rounded_keys = frozenset[str](), []
-    for first_index, lines in key_file.iterate_keys(start, start + _PART_RECORD_COUNT):
+    for first_index, lines in key_file.iterate_keys(start, stop):
         keys = parse_key_lines(lines, has_dates)
         matches = match_keys(column, keys)
         describe_row = partial(_describe_record, first_index)
