@@ -27,6 +27,7 @@ steps = 5
 global_batch_size = 512
 data.synthetic = {record_count = 9000, numeric_column_count = 5, categorical_cardinalities = [9000]}
 model.hidden_sizes = [40]
+model.monotonic = {numeric_4 = "increasing"}
 """
 
 

@@ -80,4 +80,4 @@ def _assemble_dense_tensors(
             )
         values = to_compute_bytes(layout, index, master).view(arrays[chunk.tensor_index].dtype)
         arrays[chunk.tensor_index][chunk.slices] = values.reshape(chunk.row_count, -1)
-    return arrays
+    return arrays[: len(arrays) - len(layout.pilot_tensors)]
