@@ -17,11 +17,21 @@ from exactring.transport.wait_timer import WaitTimer
 # Large tasks spread over the pool inside their kernels, so more threads only queue for the GIL.
 MAX_THREAD_COUNT = 3
 
+_ReadyTasks = tuple[list[int], list[dict[Hashable, Any]]]  # their indices, and their inputs' values
+
 
 class Decoded(NamedTuple):
     """The event that frame has been taken apart."""
 
     frame: FrameKey
+
+
+class TaskGroup(NamedTuple):
+    """Tasks of which several run as one call, if they are ready together."""
+
+    run: Callable[[list[int]], None]  # gets their indices
+    sizes: dict[int, int]  # by task index
+    max_size: int  # of a call with more than one task
 
 
 class Task(NamedTuple):
@@ -53,6 +63,7 @@ class Graph:
         self.input_counts: list[int] = []
         self.successors: list[list[int]] = []  # by task
         self.payload_limits: dict[tuple[int, int], int] = {}
+        self.groups: dict[int, TaskGroup] = {}  # by task
 
     def add_task(
         self,
@@ -79,6 +90,9 @@ class Graph:
         self.successors.append([])
         self.input_counts.append(len(task.inputs) + len(predecessors))
         return index
+
+    def add_to_group(self, index: int, group: TaskGroup, size: int) -> None:
+        self.groups[index], group.sizes[index] = group, size
 
     def add_dependency(self, predecessor: int, successor: int) -> None:
         self.successors[predecessor].append(successor)
@@ -262,11 +276,20 @@ class Dataflow:
             self._helper_count += 1
             self._pool.start_task(self._run_helper)
 
-    def _pop_task(self) -> tuple[int, dict[Hashable, Any]]:
-        index = heapq.heappop(self._ready)[1]
-        return index, self._values.pop(index, {})
+    def _pop_task(self) -> _ReadyTasks:
+        indices = [heapq.heappop(self._ready)[1]]
+        if self._ready and (group := self._graph.groups.get(indices[0])):
+            size, others = group.sizes[indices[0]], []
+            for entry in sorted(self._ready):
+                size += group.sizes.get(entry[1], 0)
+                if entry[1] in group.sizes and size <= group.max_size:
+                    indices.append(entry[1])
+                else:
+                    others.append(entry)
+            self._ready = others  # a sorted list is a heap
+        return indices, [self._values.pop(index, {}) for index in indices]
 
-    def _take_task(self, minimum_ready_count: int) -> tuple[int, dict[Hashable, Any]] | None:
+    def _take_task(self, minimum_ready_count: int) -> _ReadyTasks | None:
         with self._changed:
             self.raise_error()
             return self._pop_task() if len(self._ready) >= minimum_ready_count else None
@@ -287,7 +310,7 @@ class Dataflow:
         finally:
             self._io_thread.resume_serving()
 
-    def _wait_for_task(self) -> tuple[int, dict[Hashable, Any]] | None:
+    def _wait_for_task(self) -> _ReadyTasks | None:
         with self._changed:
             while self._unfinished_count:
                 self.raise_error()
@@ -300,20 +323,25 @@ class Dataflow:
                 self._is_caller_waiting = False
             return None
 
-    def _run_task(self, index: int, values: dict[Hashable, Any]) -> None:
-        task, start_s = self._graph.tasks[index], time.monotonic()
+    def _run_task(self, indices: list[int], values: list[dict[Hashable, Any]]) -> None:
+        graph, start_s = self._graph, time.monotonic()
+        task = graph.tasks[indices[0]]
         try:
-            task.run([values.get(key) for key in task.inputs])
+            if len(indices) > 1:
+                graph.groups[indices[0]].run(indices)
+            else:
+                task.run([values[0].get(key) for key in task.inputs])
         except MalformedFrame as error:
-            peers = [key.peer for key in _list_frames(task.inputs)]
+            peers = [key.peer for i in indices for key in _list_frames(graph.tasks[i].inputs)]
             raise LinkError(peers[0], f"{error} (from one of ranks {peers})") from error
         if tracing.IS_ENABLED:
             tracing.record_span(_describe_task(task), start_s)
         with self._changed:
-            self._unfinished_count -= 1
+            self._unfinished_count -= len(indices)
             self.finished_task_count += 1
-            for successor in self._graph.successors[index]:
-                self._count_input(successor)
+            for index in indices:
+                for successor in graph.successors[index]:
+                    self._count_input(successor)
             if not self._unfinished_count:
                 self._changed.notify_all()
 

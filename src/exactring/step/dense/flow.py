@@ -10,12 +10,12 @@ import numpy as np
 from exactring.job.arrays import Bytes, Int64Array
 from exactring.job.layout import CHUNK_VALUE_COUNT
 from exactring.step.codec.packing import compute_packed_limit
-from exactring.step.collective.dataflow import Graph
+from exactring.step.collective.dataflow import Graph, TaskGroup
 from exactring.step.collective.routes import NO_PEER, Hops, Phase
 from exactring.step.collective.topology import NO_TILE, Tiling
 from exactring.step.context import PEERS_READY, WEIGHTS_UNUSED, RingContext, get_layer_event
 from exactring.step.dense.frame_coalescer import FrameCoalescer
-from exactring.step.dense.pipeline import Action, ChunkBatch, Total, process_chunks
+from exactring.step.dense.pipeline import NO_SLOT, Action, ChunkBatch, Total, process_chunks
 from exactring.step.dense.waves import assign_waves
 from exactring.step.factors.flow import FACTORS_READY, FactorFlow, create_group_flow
 from exactring.step.factors.replicas import create_replica_flow
@@ -30,6 +30,8 @@ _DIFFERENCES_PER_SUM = 8  # in packed bytes, at least
 # A batch sends nothing until all its chunks are done, but each costs a kernel call. The same holds
 # for frames and waves, so they grow with the threads too (journal/native-tasks.md).
 _BATCH_VALUES_PER_THREAD = 4 * CHUNK_VALUE_COUNT
+# Most frames have fewer chunks than a worker has threads, so ready batches share one kernel call.
+_MERGED_VALUES_PER_THREAD = 2 * CHUNK_VALUE_COUNT
 _PRIORITY = 2  # after the sparse tasks, whose path starts last
 _GATHER_ACTIONS = Action.GATHER | Action.ADD_DIFFERENCES
 _FAILPOINTS = {
@@ -60,13 +62,23 @@ class _TaskKey(NamedTuple):
     priority: tuple[int, ...]
 
 
+class _ChunkWork(NamedTuple):
+    """One row of a ChunkBatch."""
+
+    chunk: int
+    actions: int
+    value_count: int
+    byte_count: int
+    input_slots: list[int]
+    output_slots: list[int]
+
+
 class _Task(NamedTuple):
     key: _TaskKey
+    rows: list[_ChunkWork]
     batch: ChunkBatch
     layer_index: int  # the lowest of the trainer's layers that the batch reads
-    event: Hashable  # provides the parts that the batch packs
-    hashed: tuple[Int64Array, ...]  # the indices in the batch of reported, and of confirmed chunks
-    update_count: int
+    events: list[Hashable]  # provide the parts that the batch packs
 
 
 class DenseFlow:
@@ -93,6 +105,8 @@ class DenseFlow:
         # By wave, the indices of the tasks that change this worker's compute weights.
         self.applying_tasks: dict[int, list[int]] = defaultdict(list)
         self._factors: FactorFlow | None = None
+        self._tasks: dict[int, _Task] = {}  # by their index in the graph
+        self._task_groups: dict[tuple[Kind, bool, bool], TaskGroup] = {}
         # By kind and chunk: the parts that arrive, and the stages in which this worker sends.
         self._incoming: dict[tuple[Kind, int], list[_Part]] = defaultdict(list)
         self._stages: dict[tuple[Kind, int], list[int]] = defaultdict(list)
@@ -262,45 +276,63 @@ class DenseFlow:
             self._add_batch(key, members[start:stop])
 
     def _add_batch(self, key: _TaskKey, members: list[tuple[int, int]]) -> None:
-        layout, weights, coalescer = self._context.layout, self._context.weights, self._coalescer
-        chunks, actions = np.array(members, np.int64).T.copy()
-        event = ("packed", key.kind, members[0][0])
-        # Chunks with the same inputs have equally many parts.
-        parts = [part for chunk, _ in members for part in self._incoming.get((key.kind, chunk), ())]
-        input_slots = coalescer.find_slots(parts).reshape(len(chunks), len(parts) // len(chunks))
-        output_slots = np.zeros((len(chunks), 2), np.int64)
-        for index, (chunk, chunk_actions) in enumerate(members):
-            for column, action, kind in (
-                (0, Action.PACK_SUMS, self._get_sum_kind(chunk)),
-                (1, Action.PACK_DIFFERENCES, Kind.DENSE_DIFFERENCES),
-            ):
-                if chunk_actions & action:
-                    slots = coalescer.add_parts([_Part(kind, chunk, NO_PEER)], event)
-                    output_slots[index, column] = slots[0]
-        counts = layout.chunk_value_counts[chunks], layout.chunk_compute_byte_counts[chunks]
-        slot_tables = input_slots, output_slots
-        batch = ChunkBatch(
-            chunks, actions, *counts, *slot_tables, weights.storage, weights.locations
-        )
-        layer_index, inputs = layout.layer_count, key.inputs
+        graph, event = self._coalescer.graph, ("packed", key.kind, members[0][0])
+        rows = [self._describe_work(key.kind, *member, event) for member in members]
+        layer_index, inputs = self._context.layout.layer_count, key.inputs
+        computes_gradients = bool(rows[0].actions & Action.COMPUTE_GRADIENTS)
         if key.computes_tiles:
             inputs = (FACTORS_READY, *inputs)
-        elif (actions & Action.COMPUTE_GRADIENTS).any():
+        elif computes_gradients:
             layer_index = min(self._layers[chunk] for chunk, _ in members)
             inputs = (get_layer_event(layer_index), *inputs)
-        hashed = tuple(np.flatnonzero(actions & a) for a in (Action.REPORT, Action.CONFIRM))
-        update_count = np.count_nonzero(actions & Action.UPDATE)
-        task = _Task(key, batch, layer_index, event, hashed, int(update_count))
-        run = functools.partial(self._run_batch, task)
-        task_index = coalescer.graph.add_task(
-            run, inputs, key.priority, is_late=key.kind == Kind.DENSE_DIFFERENCES
+        task = _Task(key, rows, self._build_batch(rows), layer_index, [event])
+        run, is_late = functools.partial(self._run_batch, task), key.kind == Kind.DENSE_DIFFERENCES
+        index = graph.add_task(run, inputs, key.priority, is_late=is_late)
+        self._tasks[index] = task
+        max_size = max(
+            _BATCH_VALUES_PER_THREAD, _MERGED_VALUES_PER_THREAD * self._context.thread_count
         )
-        if (actions & Action.ADD_DIFFERENCES).any():
-            self.applying_tasks[self._waves[members[0][0]]].append(task_index)
+        group = self._task_groups.setdefault(
+            (key.kind, key.computes_tiles, computes_gradients),
+            TaskGroup(self._run_merged_batches, {}, max_size),
+        )
+        graph.add_to_group(index, group, sum(row.value_count for row in rows))
+        if any(row.actions & Action.ADD_DIFFERENCES for row in rows):
+            self.applying_tasks[self._waves[rows[0].chunk]].append(index)
+
+    def _describe_work(self, kind: Kind, chunk: int, actions: int, event: Hashable) -> _ChunkWork:
+        coalescer, output_slots = self._coalescer, [0, 0]
+        input_slots = coalescer.find_slots(self._incoming.get((kind, chunk), ())).tolist()
+        for column, action, output_kind in (
+            (0, Action.PACK_SUMS, self._get_sum_kind(chunk)),
+            (1, Action.PACK_DIFFERENCES, Kind.DENSE_DIFFERENCES),
+        ):
+            if actions & action:
+                [output_slots[column]] = coalescer.add_parts(
+                    [_Part(output_kind, chunk, NO_PEER)], event
+                ).tolist()
+        byte_count = int(self._context.layout.chunk_compute_byte_counts[chunk])
+        return _ChunkWork(
+            chunk, actions, self._value_counts[chunk], byte_count, input_slots, output_slots
+        )
+
+    def _build_batch(self, rows: list[_ChunkWork]) -> ChunkBatch:
+        *columns, input_slots, output_slots = zip(*rows, strict=True)
+        width, weights = max(map(len, input_slots)), self._context.weights
+        padded = [slots + [NO_SLOT] * (width - len(slots)) for slots in input_slots]
+        arrays = [np.array(column, np.int64) for column in (*columns, padded, output_slots)]
+        return ChunkBatch._make([*arrays, weights.storage, weights.locations])
+
+    def _run_merged_batches(self, indices: list[int]) -> None:
+        tasks = [self._tasks[index] for index in indices]
+        rows = [row for task in tasks for row in task.rows]
+        layer_index = min(task.layer_index for task in tasks)
+        events = [task.events[0] for task in tasks]
+        self._run_batch(_Task(tasks[0].key, rows, self._build_batch(rows), layer_index, events), [])
 
     def _run_batch(self, task: _Task, _: list[Any]) -> None:
         context, batch = self._context, task.batch
-        for _index in range(len(batch.chunk_indices)):
+        for _row in task.rows:
             failpoints.hit(_FAILPOINTS[task.key.kind])
         if task.key.computes_tiles:
             assert self._factors is not None
@@ -316,7 +348,8 @@ class DenseFlow:
             context.held_state.trees.arrays,
         )
         self._record_results(task, totals, digests)
-        context.dataflow.signal(task.event, parts)
+        for event in task.events:
+            context.dataflow.signal(event, parts)
 
     def _record_results(self, task: _Task, totals: Int64Array, digests: Bytes) -> None:
         context, chunks = self._context, task.batch.chunk_indices
@@ -329,10 +362,14 @@ class DenseFlow:
             values.append(checksum)
         if not task.key.computes_tiles:  # the time of tiles does not follow this worker's slice
             context.records.busy_seconds.append(gradient_time_ns / 1e9 / context.thread_count)
-        for _ in range(task.update_count):
+        updated = [
+            (i, row.actions) for i, row in enumerate(task.rows) if row.actions & Action.UPDATE
+        ]
+        for _ in updated:
             failpoints.hit("ring.update")
-        for is_confirming, indices in zip((False, True), task.hashed, strict=True):
+        for is_confirming, action in (False, Action.REPORT), (True, Action.CONFIRM):
+            indices = [index for index, actions in updated if actions & action]
             if len(indices) == len(chunks):  # selecting rows would release the GIL
                 context.record_digests(chunks, digests, is_confirming)
-            elif len(indices):
+            elif indices:
                 context.record_digests(chunks[indices], digests[indices], is_confirming)

@@ -34,6 +34,7 @@ from exactring.step.codec.packing import (
 )
 from exactring.step.codec.parts import get_part, set_part
 
+NO_SLOT = -1  # pads the input slots of a chunk
 _DIFFERENCES_START = 8 * CHUNK_VALUE_COUNT  # in scratch memory, after the sums
 _BUFFER_START = _DIFFERENCES_START + 4 * CHUNK_VALUE_COUNT
 
@@ -89,7 +90,7 @@ def _add_total(totals: Int64Array, total: Total, amount: int) -> None:
 @helper_kernel
 def _add_parts(values: Any, table: Int64Array, slots: Int64Array, totals: Int64Array) -> bool:
     for slot in slots:
-        if not add_packed(values, get_part(table, slot)):
+        if slot != NO_SLOT and not add_packed(values, get_part(table, slot)):
             _add_total(totals, Total.MALFORMED_COUNT, 1)
             return False
     return True
