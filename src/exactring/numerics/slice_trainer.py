@@ -81,6 +81,7 @@ class SliceTrainer:
         self.job = job
         # If set, a slice is one micro-batch, so that all its backward rows stay in operands.
         self.keeps_factors = False
+        self._sums_gradients = True  # otherwise only the statistics are valid
         network = describe_network(job, layout, weights, describe_dropout(job))
         self._level_tables = network.level_tables
         self._checksummed_entries = ChecksummedArrays("level tables", self._level_tables.entries)
@@ -111,7 +112,7 @@ class SliceTrainer:
     def check_trainer(self) -> "SliceTrainer":
         """A second workspace on the same weights, for the slice that this worker recomputes."""
         trainer = SliceTrainer(self.job, self._layout, self._weights, self._pool, is_layered=False)
-        trainer.selector = self.selector
+        trainer.selector, trainer._sums_gradients = self.selector, False
         return trainer
 
     @functools.cached_property
@@ -226,7 +227,8 @@ class SliceTrainer:
         if balance := int(statistics[BALANCE_INDEX]) & _BALANCE_MASK:
             raise CorruptionError(f"the products, activations and deltas are off by {balance:#x}")
         statistics[BALANCE_INDEX] = 0
-        if (expected := statistics[EMBEDDING_TOTAL_INDEX]) != self._embedding_total:
+        expected = statistics[EMBEDDING_TOTAL_INDEX]
+        if self._sums_gradients and expected != self._embedding_total:
             raise CorruptionError(
                 f"the embedding gradients add up to {self._embedding_total}, expected {expected}"
             )
@@ -339,6 +341,9 @@ class SliceTrainer:
             raise RuntimeError(f"run_layers has not reached layer {layer_index}")
 
     def _accumulate_micro_batch(self) -> None:
+        self._statistics += self._micro_batch.get_statistics()
+        if not self._sums_gradients:
+            return
         self._micro_batch.pilot_sums.fill(0)
         if len(self._dense_sums) == 0:
             [self._dense_sums] = allocate_arrays(
@@ -347,7 +352,6 @@ class SliceTrainer:
         store_all_gradients(
             self._pool.get_thread_state_address(), self.describe_gradients(0), self._dense_sums
         )
-        self._statistics += self._micro_batch.get_statistics()
         self._checked_rows.append(self._select_micro_batch_rows())
         self._has_dense_sums = True
 
@@ -370,7 +374,9 @@ class SliceTrainer:
     def _sum_embedding_deltas(self, is_last: bool) -> None:
         if self._unsummed_count == 0:
             return
-        sums = self._embeddings.sum_deltas(self._unsummed_count)
+        sums = (
+            self._embeddings.sum_deltas(self._unsummed_count) if self._sums_gradients else NO_ROWS
+        )
         if not is_last or len(self._embedding_sums.rows):
             self.verify_embedding_gradients()
             sums = merge_row_sums(self._layout, [self._embedding_sums, sums])
