@@ -17,7 +17,6 @@ from typing import BinaryIO, NamedTuple
 import msgspec
 import numpy as np
 import pyarrow as pa
-import pyarrow.compute as pc
 
 from exactring.datasets.manifest import KeyType, Preprocessing
 from exactring.datasets.pages import PageLayout, pack_records, plan_pages
@@ -31,7 +30,7 @@ from exactring.ingest.encode.group_writer import (
     list_grouped_files,
 )
 from exactring.ingest.sources.chunk import Mask
-from exactring.ingest.sources.lines import join_lines
+from exactring.ingest.sources.lines import clear_texts, encode_lines
 from exactring.job.arrays import Batch, Bytes, Int64Array
 from exactring.object_store import S3Path
 from exactring.object_store.exclusive_upload import upload_immutable_file
@@ -109,11 +108,12 @@ def pack_rows(
     if not is_included.all():
         included_records = records
         records = np.zeros((len(is_included), plan.layout.record_bytes), np.uint8)
-        records[is_included] = included_records
-        keys = [pc.if_else(is_included, column, None) for column in keys]
+        record_type = f"V{plan.layout.record_bytes}"
+        records.view(record_type)[:, 0][is_included] = included_records.view(record_type)[:, 0]
+        keys = [clear_texts(column, is_included) for column in keys]
     contents = [records.ravel()]
     for name, column in zip(plan.key_types, keys, strict=True):
-        lines = np.frombuffer(join_lines(column), np.uint8)
+        lines = encode_lines(column)
         if (line_count := np.count_nonzero(lines == ord("\n"))) != len(records):
             raise ValueError(f"key column {name!r} has {line_count} lines for {len(records)} rows")
         contents.append(lines)

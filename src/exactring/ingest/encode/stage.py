@@ -127,6 +127,6 @@ def _encode_scan(
 
 
 def _load_encoder(plan: EncodePlan) -> tuple[Encoder, DriftCheck | None]:
-    vocabularies = list(map(read_lookup_keys, plan.vocabulary_paths, itertools.count()))
+    vocabularies = read_lookup_keys(plan.vocabulary_paths)
     encoder = Encoder(plan.preprocessing, vocabularies, are_hashed=plan.has_stored_vocabularies)
     return encoder, plan.build_drift_check(None)

@@ -19,6 +19,7 @@ from exactring.ingest.sources.chunk import (
     convert_to_mask,
     convert_to_numpy,
 )
+from exactring.ingest.sources.lines import get_text_buffers
 from exactring.ingest.values.dates import (
     build_date_like_pattern,
     list_date_formats,
@@ -28,14 +29,21 @@ from exactring.ingest.values.dates import (
 from exactring.ingest.values.keys import clear_missing_values, encode_keys
 from exactring.ingest.values.notation import FixedNotation
 from exactring.ingest.values.numbers import match_pattern, parse_numbers
-from exactring.ingest.values.text import build_type_error, has_date_type, parse_texts
-from exactring.job.arrays import Int32Array, Int64Array
+from exactring.ingest.values.text import (
+    build_type_error,
+    has_date_type,
+    list_distinct_cells,
+    parse_texts,
+)
+from exactring.job.arrays import Bytes, Int32Array, Int64Array
+from exactring.kernels.jit import compile_kernel
 
 NUMBER_PATTERN = r"^[-+]?(?:\d+(?:\.\d+)?(?:[eE][-+]?\d{1,3})?|(?i:inf|infinity))$"
 MISSING_PREFIX = "\t"  # of a --missing-value in a key file; no key has a tab
 _DATE_LIKE = f"^(?:{build_date_like_pattern()})$"
 _ORDINAL_DATE = r"^(?:19|20)\d\d-[0-3]\d\d$"
-_PLAIN = r"^(?:\d+|[A-Za-z]+\d{7,})$"  # with fewer digits, Q12020 is a date
+_MIN_DIGIT_COUNT = 7  # with fewer, Q12020 is a date
+_ZERO, _NINE, _LOWER_A, _LOWER_Z = b"09az"
 
 
 @dataclass(frozen=True)
@@ -78,7 +86,7 @@ class ColumnKeys:
         lines = self.keys
         if (is_named := self.is_missing & convert_to_mask(lines.is_valid())).any():
             lines = pc.if_else(is_named, pc.utf8_replace_slice(lines, 0, 0, MISSING_PREFIX), lines)
-        return lines.take(self.codes)
+        return lines if len(lines) == len(self.codes) else lines.take(self.codes)
 
 
 def read_keys(
@@ -209,23 +217,38 @@ def convert_valid_cells(
 def _list_distinct_cells(column: Column, is_strict: bool) -> tuple[Column, Int32Array]:
     """Return the first row of each distinct cell, and for each row the index of its cell."""
     try:
-        encoded = pc.dictionary_encode(column.cells, null_encoding="encode")
+        values, codes = list_distinct_cells(column)
     except (pa.ArrowNotImplementedError, pa.ArrowInvalid) as error:
         if is_strict:
             raise build_type_error(column) from error
         return column, np.arange(len(column.cells), dtype=np.int32)
-    codes = convert_to_numpy(encoded.indices)
-    rows = np.empty(len(encoded.dictionary), np.int64)
+    if len(values) == len(codes):
+        return column, codes
+    rows = np.empty(len(values), np.int64)
     rows[codes[::-1]] = np.arange(len(codes))[::-1]
     return column.take_rows(rows), codes
 
 
 def _are_plain(cells: pa.Array) -> bool:
     """Return whether each cell is its own key in every notation, and no date."""
-    return bool(
-        pa.types.is_integer(cells.type)
-        or (has_text_type(cells) and match_pattern(cells, _PLAIN).all())
-    )
+    if has_text_type(cells) and not cells.null_count:
+        return _are_identifiers(*get_text_buffers(cells.cast(pa.large_string())))
+    return bool(pa.types.is_integer(cells.type))
+
+
+@compile_kernel("boolean(Array(int64, 1, 'C', readonly=True), Array(uint8, 1, 'C', readonly=True))")
+def _are_identifiers(offsets: Int64Array, content: Bytes) -> bool:
+    """Return whether each text is digits, or ASCII letters and _MIN_DIGIT_COUNT digits or more."""
+    for row in range(len(offsets) - 1):
+        start, stop, digit_count, letter_count = offsets[row], offsets[row + 1], 0, 0
+        for offset in range(start, stop):
+            byte = int(np.int64(content[np.uint64(offset)]))
+            digit_count += (byte >= _ZERO) & (byte <= _NINE)
+            letter_count += (digit_count == 0) & (byte | 32 >= _LOWER_A) & (byte | 32 <= _LOWER_Z)
+        min_digit_count = _MIN_DIGIT_COUNT if letter_count else 1
+        if digit_count + letter_count < stop - start or digit_count < min_digit_count:
+            return False
+    return True
 
 
 def _cast_to_texts(column: Column) -> pa.Array:

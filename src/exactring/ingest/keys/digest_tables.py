@@ -4,7 +4,6 @@ A value has one row for each of its forms: 96 bits of the form's digest, 31 bits
 the value itself, and one bit that marks its first row.
 """
 
-import binascii
 import contextlib
 import hashlib
 import secrets
@@ -28,6 +27,7 @@ from exactring.ingest.sources.chunk import Mask
 from exactring.ingest.sources.lines import get_text_buffers
 from exactring.job.arrays import Int64Array
 from exactring.kernels.jit import compile_kernel
+from exactring.kernels.sha256 import hash_messages
 from exactring.object_store import S3Path
 from exactring.system.files import create_directory, open_output, sync_file
 
@@ -37,7 +37,8 @@ NO_ROWS: Rows = np.empty((0, 2), np.uint64)
 FORM_BITS, VALUE_BITS, FIRST_BIT = map(np.uint64, (0xFFFFFFFF << 32, 0xFFFFFFFE, 1))
 BLOCK_ROW_COUNT = 1 << 20
 # A digest is the hash of a key's vocabulary hash, so a vocabulary's excluded keys can be found.
-_DIGEST_DOMAIN = pa.scalar("excluded", pa.large_string())
+_DIGEST_DOMAIN = b"excluded\n"
+_MESSAGE = np.dtype([("domain", "S9"), ("hash", "V32")])
 _ROWS_TYPE = "Array(uint64, 2, 'C', readonly=True)"
 
 
@@ -63,8 +64,13 @@ def decode_rows(content: bytes) -> Rows:
 
 
 def digest_vocabulary_lines(lines: pa.Array) -> Rows:
-    digits = get_text_buffers(hash_keys(_DIGEST_DOMAIN, lines))[1]
-    return decode_rows(binascii.unhexlify(digits.data))
+    """Each line is a result of hash_keys. An empty one has no digest."""
+    offsets, content = get_text_buffers(lines)
+    hashes = content[offsets[0] : offsets[-1]].view(_MESSAGE["hash"])
+    messages, digests = np.empty(len(hashes), _MESSAGE), np.empty((len(hashes), 32), np.uint8)
+    messages["domain"], messages["hash"] = _DIGEST_DOMAIN, hashes
+    hash_messages(messages.view(np.uint8), _MESSAGE.itemsize, digests)
+    return np.ascontiguousarray(digests.view("V16")[:, 0]).view(np.uint64).reshape(-1, 2)
 
 
 def digest_texts(column_name: str, texts: pa.Array) -> Rows:
@@ -94,10 +100,12 @@ def _search_rows(
     table: Rows, rows: Rows, bits: np.uint64, indices: Int64Array, is_found: Mask
 ) -> None:
     """Digests are uniform, so interpolation takes about 4 probes where bisection takes 28."""
-    scale = len(table) / 2.0**64
+    last = table[len(table) - 1, 0] if len(table) > 0 else np.uint64(0)  # a sample ends early
+    scale = len(table) / (float(last) + 2.0**32)
     for row in range(len(rows)):
         high, low = rows[row, 0], rows[row, 1] & bits
         start, stop, probe, probe_count = 0, len(table), int(float(high) * scale), 0
+        start = stop if high > last else start
         while start < stop:
             probe = min(max(probe, start), stop - 1) if probe_count < 12 else (start + stop) // 2
             other = table[probe, 0]

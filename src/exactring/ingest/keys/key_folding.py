@@ -10,7 +10,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from exactring.ingest.sources.lines import get_text_buffers
+from exactring.ingest.sources.lines import contains_any_byte, get_text_buffers
 from exactring.ingest.values.key_shapes import may_have_marks
 from exactring.ingest.values.unicode_forms import build_upper_case_table
 from exactring.job.arrays import Bytes, Int64Array
@@ -29,14 +29,12 @@ _PUNCTUATED = (
     r"^(?:(?:[A-Za-z]+[-./]?)?\d{2,}(?:/\d{3,}|(?:[-./]\d{3,}){2,})(?:[-/]\w\w?)?"
     r"|[A-Za-z]+/\d+|\{[\dA-Fa-f-]{32,36}\})$"
 )
-_IS_PUNCTUATION = np.isin(np.arange(256), list(b"./{"))
 _FRACTION_FORMS = (
     (r"^(-?\d+)(?:\.(\d{3}))?(?:\.(\d{3}))?,(\d*[1-9])0*$", r"\1\2\3.\4"),
     (r"^(-?\d+)\.(\d+)$", r"\1,\2"),
     (r"^(-?\d+)\.(\d)$", r"\1,\20"),
 )
 _FLAG_FORMS = pa.array(list("TF01"), pa.large_string())  # reversed, it has the other form of each
-_IS_SEPARATOR = np.isin(np.arange(256), [_SPACE, _HYPHEN, _UNDERSCORE, _COMMA])
 _FLAG_WORDS = pa.array(["FALSE", "NO", "N", "TRUE", "YES", "Y"], pa.large_string())
 _FLAG_DIGITS = pa.array(list("000111"), pa.large_string())
 
@@ -113,6 +111,8 @@ def fold_keys(keys: pa.Array, min_segmented_bytes: int = _MIN_SEGMENTED_BYTES) -
     _fold_texts(offsets, content, new_offsets, folded, min_segmented_bytes)
     buffers = [None, pa.py_buffer(new_offsets), pa.py_buffer(folded)]
     texts = pa.Array.from_buffers(pa.large_string(), len(keys), buffers)
+    if np.diff(new_offsets).min(initial=sys.maxsize) > len("FALSE"):
+        return texts
     positions = pc.index_in(texts, _FLAG_WORDS)
     if positions.null_count == len(keys):
         return texts
@@ -127,7 +127,7 @@ def list_folded_forms(keys: pa.Array, has_second_forms: bool = True) -> tuple[pa
     is short and has many digits or is an ISO day. Reader version 3 has no second forms.
     """
     folded, rows = _list_separator_forms(keys, has_second_forms)
-    if has_second_forms and _IS_PUNCTUATION[get_text_buffers(keys)[1]].any():
+    if has_second_forms and contains_any_byte(keys, b"./{"):
         indices = np.flatnonzero(pc.match_substring_regex(keys, _PUNCTUATED))
         if len(indices) > 0:
             texts = convert_punctuation(keys.take(indices))
@@ -153,7 +153,7 @@ def match_joinable_keys(keys: pa.Array) -> pa.Array:
 
 def _list_separator_forms(keys: pa.Array, has_second_forms: bool) -> tuple[pa.Array, Int64Array]:
     folded, rows = fold_keys(keys), np.arange(len(keys))
-    if not (has_second_forms and _IS_SEPARATOR[get_text_buffers(keys)[1]].any()):
+    if not (has_second_forms and contains_any_byte(keys, b" -_,")):
         return folded, rows
     folded, rows = _add_separator_forms(keys, folded)
     # A zero before a separator stays, so without that separator 0-12 has new padding.

@@ -11,16 +11,16 @@ from exactring.kernels.jit import compile_kernel
 from exactring.kernels.sha256 import DIGEST_BYTES, allocate_address_table, hash_scattered_messages
 
 _DIGIT_COUNT = 32
-_HEX_DIGITS = np.frombuffer(b"0123456789abcdef", np.uint8)
+_HEX_PAIRS = np.frombuffer(bytes(range(256)).hex().encode(), np.uint16)
 _GROUP_SIZE = 1024
 _LINE_FEED = pa.scalar("\n", pa.large_string())
 
 
 @compile_kernel(
     "void(Array(int64, 1, 'C', readonly=True), Array(uint8, 1, 'C', readonly=True), int64[::1],"
-    " uint8[:, ::1])"
+    " uint16[:, ::1])"
 )
-def _hash_texts(offsets: Int64Array, content: Bytes, rows: Int64Array, digits: Bytes) -> None:
+def _hash_texts(offsets: Int64Array, content: Bytes, rows: Int64Array, digits: np.ndarray) -> None:
     """rows is sorted by the size of the text, because texts of one size are hashed together."""
     sources, targets = allocate_address_table(_GROUP_SIZE), allocate_address_table(_GROUP_SIZE)
     digests, start = np.empty((_GROUP_SIZE, DIGEST_BYTES), np.uint8), 0
@@ -34,9 +34,9 @@ def _hash_texts(offsets: Int64Array, content: Bytes, rows: Int64Array, digits: B
             count += 1
         hash_scattered_messages(sources, targets, count, size)
         for index in range(count):
+            target = np.uint64(rows[start + index])
             for byte in range(_DIGIT_COUNT // 2):
-                digits[rows[start + index], 2 * byte] = _HEX_DIGITS[digests[index, byte] >> 4]
-                digits[rows[start + index], 2 * byte + 1] = _HEX_DIGITS[digests[index, byte] & 15]
+                digits[target, byte] = _HEX_PAIRS[digests[index, byte]]
         start += count
 
 
@@ -50,7 +50,7 @@ def hash_keys(column_names: pa.Array | pa.Scalar, keys: pa.Array) -> pa.Array:
     offsets, content = get_text_buffers(
         messages if is_present.all() else messages.filter(is_present)
     )
-    digits = np.empty((len(offsets) - 1, _DIGIT_COUNT), np.uint8)
+    digits = np.empty((len(offsets) - 1, _DIGIT_COUNT // 2), np.uint16)
     # NumPy sorts 16-bit values in linear time; a wrapped size only makes the groups smaller.
     _hash_texts(
         offsets, content, np.argsort(np.diff(offsets).astype(np.uint16), kind="stable"), digits

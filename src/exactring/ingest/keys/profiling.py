@@ -146,7 +146,13 @@ def _count_shapes(
 ) -> dict[int, ShapeEvidence]:
     """A missing key has the shape 0."""
     indices = np.flatnonzero(row_counts)
-    encoded = pc.dictionary_encode((described.shapes * keys.is_present)[indices])
+    shapes = (described.shapes * keys.is_present)[indices]
+    if len(indices) > 0 and shapes.min() == shapes.max():  # as in most columns
+        digits = frozenset(np.flatnonzero(np.bincount(described.leading_digits[indices])).tolist())
+        example, is_found = keys.keys[indices[0]].as_py() or "", bool(is_known[indices].any())
+        evidence = ShapeEvidence(int(row_counts.sum()), digits, example, len(indices), is_found)
+        return {int(shapes[0]): evidence}
+    encoded = pc.dictionary_encode(shapes)
     groups, count = convert_to_numpy(encoded.indices), len(encoded.dictionary)
     firsts, has_digits = np.empty(count, np.int64), np.zeros((count, 100), np.bool_)
     firsts[groups[::-1]] = indices[::-1]

@@ -18,6 +18,7 @@ from exactring.ingest.keys.ranges import get_range_kind
 from exactring.ingest.keys.shapes import match_float_cells
 from exactring.ingest.plan.read_plan import PlannedNotation
 from exactring.ingest.sources.chunk import Chunk, Column, Mask, convert_to_mask, convert_to_numpy
+from exactring.ingest.sources.lines import clear_texts
 from exactring.ingest.values.notation import FixedNotation, NumberFormat
 from exactring.ingest.values.numbers import match_pattern
 from exactring.numerics.sampling.ranges import convert_ranges_to_mask, merge_ranges
@@ -64,7 +65,7 @@ def select_rows(
     lines = {x.plan.name: x.keys for x in columns if x.plan.name in key_plan.key_names}
     keys = [lines[name].format_lines() for name in key_plan.key_names]
     if not is_included.all():
-        keys = [pc.if_else(is_included, item, None) for item in keys]
+        keys = [clear_texts(item, is_included) for item in keys]
     columns = columns if gathers_evidence else []
     evidence = {x.plan.name: _gather_evidence(x, is_included, chunk.first_index) for x in columns}
     return Selection(is_included, keys, KeyEvidence(evidence))

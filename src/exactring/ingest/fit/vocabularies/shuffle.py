@@ -14,7 +14,7 @@ from exactring.engines.task_files import Arrays, TaskFileWriter, read_sections, 
 from exactring.engines.task_runner import Task, TaskRunner
 from exactring.ingest.fit.vocabularies.key_counts import PARTITION_COUNT, KeyCounter, build_counts
 from exactring.ingest.sources.chunk import convert_to_numpy
-from exactring.ingest.sources.lines import export_texts, import_texts
+from exactring.ingest.sources.lines import pack_texts, unpack_texts
 
 MIN_SUMMED_KEY_COUNT = 1 << 18  # of one task
 _SUM_TASK_COUNT = 8  # for each combined partition
@@ -93,15 +93,11 @@ def sum_partitions(partitions: Partitions, spill_directory: Path) -> Iterator[pa
 
 
 def export_counts(counts: pa.RecordBatch) -> Arrays:
-    keys, *numbers = counts.columns
-    offsets, content = export_texts(keys)
-    arrays = np.diff(offsets), *map(convert_to_numpy, numbers)
-    return [content, *(x.astype(np.min_scalar_type(x.max(initial=0))) for x in arrays)]
+    numbers = map(convert_to_numpy, counts.columns[1:])
+    narrowed = (array.astype(np.min_scalar_type(array.max(initial=0))) for array in numbers)
+    return [*pack_texts(counts["key"]), *narrowed]
 
 
 def import_counts(arrays: Arrays) -> pa.RecordBatch:
-    content, sizes, columns, counts = arrays
-    offsets = np.zeros(len(sizes) + 1, np.int64)
-    offsets[1:] = sizes
-    keys = import_texts(offsets.cumsum(out=offsets), content)
-    return build_counts(keys, columns.astype(np.int32), counts.astype(np.int64))
+    *texts, columns, counts = arrays
+    return build_counts(unpack_texts(*texts), columns.astype(np.int32), counts.astype(np.int64))

@@ -5,6 +5,7 @@ input does not mention stays, because the input may hold only new records.
 """
 
 import dataclasses
+import os
 from collections.abc import Sequence
 from pathlib import Path
 
@@ -48,7 +49,7 @@ from exactring.ingest.keys.accounting import Account
 from exactring.ingest.keys.erasure import find_erased_keys
 from exactring.ingest.keys.key_hashes import hash_keys
 from exactring.ingest.options import PrepareOptions
-from exactring.ingest.sources.lines import export_texts, import_texts
+from exactring.ingest.sources.lines import pack_texts, unpack_texts
 from exactring.ingest.values.key_tables import KeyTable
 from exactring.job.arrays import Int64Array
 from exactring.object_store.exclusive_upload import DirectoryUpload
@@ -86,9 +87,15 @@ def fit_vocabularies(
     return [Completed(item, path) for items, path in completed for item in items]
 
 
-def read_lookup_keys(path: Path, index: int) -> pa.Array:
-    """Return the keys of a new vocabulary, which spare hashing the cells, or else its lines."""
-    return import_texts(*read_shared_entry(path, f"keys-{index}"))
+def read_lookup_keys(paths: Sequence[Path]) -> list[pa.Array]:
+    """Return the keys of each new vocabulary, which spare hashing the cells, or else its lines."""
+
+    def read_keys(index: int) -> pa.Array:
+        return unpack_texts(*read_shared_entry(paths[index], f"keys-{index}"))
+
+    # The workers of a machine start with different columns, and so share the downloads.
+    keys = {index: read_keys(index) for index in np.roll(range(len(paths)), os.getpid()).tolist()}
+    return [keys[index] for index in range(len(paths))]
 
 
 def read_stored_categories(path: Path, index: int) -> Int64Array:
@@ -135,7 +142,7 @@ def _create_vocabulary(
     limits = plan.options.min_category_count, plan.options.max_categories
     keys, unknown_share = choose_vocabulary(name, spelling, counted, *limits, warnings.append)
     del counted
-    writer.add_entries({f"keys-{index}": export_texts(keys)})
+    writer.add_entries({f"keys-{index}": pack_texts(keys)})
     column = _write_lines(writer, name, index, hash_keys(pa.scalar(name, pa.large_string()), keys))
     return FittedVocabulary(replace(column, unknown_share=unknown_share), warnings)
 
@@ -174,7 +181,7 @@ def _update_vocabulary(
     lines = pa.concat_arrays([lines.filter(is_kept), added_lines])
     categories = np.flatnonzero(np.append([True] * RESERVED_CATEGORY_COUNT, is_kept))
     categories = np.append(categories, np.full(len(keys), -1))
-    writer.add_entries({f"keys-{index}": export_texts(lines), f"categories-{index}": [categories]})
+    writer.add_entries({f"keys-{index}": pack_texts(lines), f"categories-{index}": [categories]})
     written = _write_lines(writer, column.name, index, lines)
     return replace(result, column=replace(written, unknown_share=column.unknown_share))
 
