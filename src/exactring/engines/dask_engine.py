@@ -28,6 +28,7 @@ from exactring.errors import ExactringError
 from exactring.object_store import S3Path
 from exactring.object_store.exclusive_upload import upload_checked_file
 from exactring.system.files import hash_file, replace_durably
+from exactring.system.tracing import record_span
 
 CONNECT_TIMEOUT_S = 10.0
 WORKER_TIMEOUT_S = 120.0  # for a cluster without workers, which may be starting
@@ -109,14 +110,17 @@ class DaskEngine(Engine):
         if not (items := list(arguments)):
             return
         shared = {i: x for i, x in enumerate(items[0]) if all(item[i] is x for item in items)}
-        shared_id = secrets.token_hex(8)
+        shared_id, start_s = secrets.token_hex(8), time.monotonic()
         keys, content = [METADATA_KEY, self._id, shared_id], self._pack_shared(function, shared)
         calls = [
             Call(self._id, shared_id, {i: x for i, x in enumerate(item) if i not in shared})
             for item in items
         ]
-        name = f"{getattr(function, '__name__', 'task').strip('_')}-{shared_id}"
-        stage = _Stage(self._client, self._run_checked, name, list(map(pickle.dumps, calls)))
+        named = shared[0] if callable(shared.get(0)) else function  # TaskRunner wraps its tasks
+        name = getattr(named, "__name__", "task").strip("_")
+        stage = _Stage(
+            self._client, self._run_checked, f"{name}-{shared_id}", list(map(pickle.dumps, calls))
+        )
         try:
             with self._translate_errors():
                 self._client.set_metadata(keys, content)
@@ -131,6 +135,7 @@ class DaskEngine(Engine):
                     raise outcome
                 yield dask_worker.unpack_value(*outcome[:2])
         finally:
+            record_span(name, start_s, **stage.summarize_durations())
             with suppress(ClusterError), self._translate_errors():
                 stage.cancel_tasks()
                 self._client.set_metadata(keys, None)
@@ -248,6 +253,14 @@ class _Stage:
             idle = [worker for worker, keys in self._client.processing().items() if not keys]
             if indices := sorted(self._futures)[: len(idle)]:
                 self.submit_tasks(indices, random.sample(idle, len(indices)))
+
+    def summarize_durations(self) -> dict[str, float]:
+        return {
+            "task_count": len(self._calls),
+            "total_s": round(sum(self._durations_s), 2),
+            "longest_s": round(max(self._durations_s, default=0), 2),
+            "copy_count": self._copy_count,
+        }
 
     def cancel_tasks(self) -> None:
         if self._futures:
