@@ -14,7 +14,6 @@ import numpy as np
 
 from benchmarks.model_health import average_final_losses, measure_active_shares
 from benchmarks.observation import Throughput
-from exactring.cluster.worker.allocator import configure_allocator
 from exactring.compat.job_loading import load_job
 from exactring.datasets.source import open_source
 from exactring.kernels.threads import ThreadPool
@@ -23,6 +22,7 @@ from exactring.numerics.sampling.schedule import Schedule
 from exactring.numerics.slice_trainer import SliceTrainer
 from exactring.step.dense.pipeline import Action, ChunkBatch, process_chunks
 from exactring.step.local_trainer import LocalTrainer
+from exactring.system.allocator import configure_allocator
 
 WARMUP_STEP_COUNT = 3
 

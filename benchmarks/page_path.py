@@ -21,7 +21,6 @@ from exactring.cluster.network.certificates import create_credentials
 from exactring.cluster.network.chunk_transfer import receive_request
 from exactring.cluster.network.credentials import load_tls_contexts
 from exactring.cluster.protocol import Member
-from exactring.cluster.worker.allocator import configure_allocator
 from exactring.cluster.worker.cancellation import Cancellation
 from exactring.cluster.worker.pages.page_exchange import Peers
 from exactring.cluster.worker.pages.page_prefetch import PagePrefetcher
@@ -31,6 +30,7 @@ from exactring.datasets.source import open_source
 from exactring.numerics.sampling.schedule import Schedule
 from exactring.object_store import parse_path
 from exactring.step.work_split import WorkSplit
+from exactring.system.allocator import configure_allocator
 from exactring.transport.connection import Connection
 from exactring.transport.endpoint import Endpoint
 from tests.support.s3_server import BUCKET, S3Server

@@ -20,11 +20,11 @@ import numpy as np
 from benchmarks.workloads import WORKLOADS, write_job_file
 from exactring.cluster.network.certificates import create_credentials
 from exactring.cluster.network.credentials import load_tls_contexts
-from exactring.cluster.worker.allocator import configure_allocator
 from exactring.compat.job_loading import load_job
 from exactring.step.collective import offset_trees
 from exactring.step.collective.plan import CheckMode, Collective
 from exactring.step.dense import waves
+from exactring.system.allocator import configure_allocator
 from tests.support.rings import RingWorker, build_members, build_plan
 
 CLONE_NEWNET = 0x40000000

@@ -14,6 +14,7 @@ from distributed.utils import sync
 
 from exactring.engines.engine import clear_shared_values
 from exactring.engines.shared_files import WorkerFiles, fetch_shared_file, worker_files
+from exactring.system.allocator import configure_allocator
 
 METADATA_KEY = "exactring"  # of the scheduler, below which each engine keeps its shared arguments
 _MAX_SHARED_ARGUMENT_COUNT = 2
@@ -90,6 +91,7 @@ def _get_cache_directory(worker: Any, engine_id: str) -> Path:
 def _load_shared_arguments(
     engine_id: str, shared_id: str
 ) -> tuple[WorkerFiles, Callable[..., Any], dict[int, Any]]:
+    configure_allocator(has_one_heap=False)  # Dask makes the heap shrink after each large array
     worker, keys = get_worker(), [METADATA_KEY, engine_id, shared_id]
     copies, call = pickle.loads(sync(worker.loop, worker.scheduler.get_metadata, keys=keys))
     token = worker_files.set(files := WorkerFiles(_get_cache_directory(worker, engine_id), copies))

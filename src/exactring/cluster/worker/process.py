@@ -17,7 +17,6 @@ from exactring.cluster.processes import (
 )
 from exactring.cluster.replica import Replica
 from exactring.cluster.settings import WorkerSettings
-from exactring.cluster.worker.allocator import configure_allocator
 from exactring.cluster.worker.engine import delete_caches
 from exactring.cluster.worker.health import HealthMeter
 from exactring.cluster.worker.leader.connection import Receive, maintain_connection
@@ -47,6 +46,7 @@ from exactring.storage.directories.ledger_spool import LedgerSpool, encode_page
 from exactring.storage.directories.run_switch import enter_directory
 from exactring.storage.directories.stored_runs import store_new_run_summary, store_run_summary
 from exactring.system import failpoints
+from exactring.system.allocator import configure_allocator
 from exactring.system.locks import compute_directory_id
 
 BLOCKED_RESTART_TIMEOUT_FACTOR = 60  # failure timeouts; only a new process ends a deadlock

@@ -76,7 +76,8 @@ def read_cached_rows(reader: TaskFileReader, first_index: int) -> ParsedRows:
     is_included, targets, weights, values, codes, columns, counts, extremes, *rest = arrays
     texts, *keys = map(import_texts, rest[::2], rest[1::2])
     features = Features(values, codes, texts, columns, counts, extremes)
-    return ParsedRows(first_index, is_included, features, targets, weights, keys)
+    # Callers keep the masks, and a view would keep all the arrays.
+    return ParsedRows(first_index, is_included.copy(), features, targets, weights, keys)
 
 
 def _export_rows(rows: ParsedRows) -> Arrays:
