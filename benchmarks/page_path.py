@@ -11,9 +11,11 @@ import json
 import multiprocessing
 import os
 import tempfile
+import threading
 import time
 from pathlib import Path
 
+import msgspec
 import numpy as np
 
 from benchmarks.data_reading import build_job
@@ -24,6 +26,7 @@ from exactring.cluster.protocol import Member
 from exactring.cluster.worker.cancellation import Cancellation
 from exactring.cluster.worker.pages.page_exchange import Peers
 from exactring.cluster.worker.pages.page_prefetch import PagePrefetcher
+from exactring.datasets import parts
 from exactring.datasets.dataset import DatasetSource, PageTable
 from exactring.datasets.manifest import read_data_summary
 from exactring.datasets.source import open_source
@@ -58,9 +61,28 @@ def list_slices(arguments: argparse.Namespace) -> np.ndarray:
     return np.array(slices)
 
 
+def limit_downloads(bytes_per_second: float) -> None:
+    """Let this process's requests share one link, in turns of 64 KiB."""
+    read_range, lock, free_at_s = parts.read_range, threading.Lock(), 0.0
+
+    def read_slowly(version, offset, byte_count):
+        nonlocal free_at_s
+        for start in range(0, byte_count, 1 << 16):
+            with lock:
+                duration_s = min(1 << 16, byte_count - start) / bytes_per_second
+                end_s = free_at_s = max(free_at_s, time.monotonic() - 0.05) + duration_s
+            time.sleep(max(0, end_s - time.monotonic()))
+        return read_range(version, offset, byte_count)
+
+    parts.read_range = read_slowly
+
+
 def run_worker(arguments, directory, rank, slices, ports, barrier, results) -> None:
     configure_allocator()
     job = build_job(read_data_summary(arguments.dataset), None, arguments.batch)
+    job = msgspec.structs.replace(job, block_size=arguments.block_size or job.block_size)
+    if arguments.store_rate:
+        limit_downloads(arguments.store_rate / arguments.workers)
     schedule, tls = Schedule(job), load_tls_contexts(directory / "credentials")
     cache_directory = directory / f"machine-{rank // arguments.workers}"
     location = parse_path(f"s3://{BUCKET}/dataset")
@@ -112,6 +134,8 @@ def main() -> None:
     parser.add_argument("--workers", type=int, default=1, help="on each machine")
     parser.add_argument("--batch", type=int, default=1_048_576)
     parser.add_argument("--rate", type=float, default=4e6, help="samples per second")
+    parser.add_argument("--block-size", type=int, help="default: that of a job file")
+    parser.add_argument("--store-rate", type=float, help="bytes per second for each machine")
     parser.add_argument("--steps", type=int, default=200)
     parser.add_argument("--seed", type=int, default=1)
     arguments = parser.parse_args()
@@ -133,6 +157,7 @@ def main() -> None:
     stalls_s, sample_count = waits_s.max(axis=0), arguments.steps * arguments.machines
     result = {
         "first_step_s": stalls_s[0],
+        "total_stall_s": stalls_s.sum(),
         "stall_percent": 100
         * stalls_s[WARM_UP_STEP_COUNT:].mean()
         * arguments.rate

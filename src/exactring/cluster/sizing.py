@@ -49,12 +49,16 @@ def estimate_interval_bytes(job: Job) -> int:
     return int(byte_count / _USABLE_MEMORY_SHARE)
 
 
-def is_faster_than_ring(job: Job, interval_count: int, min_workers: int) -> bool:
+def is_faster_than_ring(
+    job: Job, interval_count: int, min_workers: int, request_time_s: float = 0.0
+) -> bool:
     """Compare one machine for each interval with one ring over all machines.
 
     A coordinator chooses before any machine has joined, so it assumes 16, or min_workers.
+    request_time_s is that of the requests for a step's records, which one core makes meanwhile.
     """
     machine_count = max(min_workers, _NOMINAL_MACHINE_COUNT)
     machine_step_s = estimate_step_ns(job) / 1e9 / _NOMINAL_CORE_COUNT
     ring_step_s = RING_STEP_FLOOR_S + machine_step_s / (_RING_EFFICIENCY * machine_count)
+    machine_step_s = max(request_time_s, machine_step_s + request_time_s / _NOMINAL_CORE_COUNT)
     return machine_step_s / min(interval_count, machine_count) < ring_step_s

@@ -55,6 +55,9 @@ class PageReader:
         columns = manifest.preprocessing.categorical_columns
         self._cardinalities = np.array([column.cardinality for column in columns], np.int64)
 
+    def export_index(self) -> bytes:
+        return self._roots.tobytes()
+
     def allocate_pages(self, page_count: int) -> Bytes:
         return np.empty((page_count, self.layout.stored_page_bytes), np.uint8)
 

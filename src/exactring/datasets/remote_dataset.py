@@ -53,16 +53,25 @@ class RemoteDataset:
             self._records = self._loaded = None  # a repeated `prepare` writes other parts
             bad_pages.add(bad_page)
 
+    def estimate_cost_bytes(self, page_numbers: Int64Array) -> int:
+        """Return the size of a sequential download that costs as much as fill_table."""
+        request_count = len(self._find_request_cuts(page_numbers)) + 1
+        gaps = np.diff(page_numbers) * self.reader.layout.stored_page_bytes
+        return request_count * _MAX_GAP_BYTES + int(gaps[gaps <= _MAX_GAP_BYTES].sum())
+
+    def _find_request_cuts(self, page_numbers: Int64Array) -> Int64Array:
+        offsets = page_numbers * self.reader.layout.stored_page_bytes
+        is_cut = (np.diff(offsets) > _MAX_GAP_BYTES) | (np.diff(offsets // MAX_REQUEST_BYTES) > 0)
+        return np.flatnonzero(is_cut) + 1
+
     def _download_pages(self, table: PageTable) -> int | None:
         """Fill table, and return the first page that differs from its hash."""
         self._get_records()  # once, not in each thread
-        offsets = table.page_numbers * self.reader.layout.stored_page_bytes
-        is_cut = (np.diff(offsets) > _MAX_GAP_BYTES) | (np.diff(offsets // MAX_REQUEST_BYTES) > 0)
-        cuts = np.flatnonzero(is_cut) + 1
+        cuts = self._find_request_cuts(table.page_numbers)
         parts = list(map(PageTable, *(np.split(array, cuts) for array in table)))
         groups = [parts[start::_REQUEST_THREAD_COUNT] for start in range(_REQUEST_THREAD_COUNT)]
         with ThreadExecutor(_REQUEST_THREAD_COUNT) as executor:
-            list(executor.map(self._read_ranges, filter(None, groups) if len(offsets) else ()))
+            list(executor.map(self._read_ranges, filter(None, groups) if len(table.pages) else ()))
         return self.reader.find_bad_page(table)
 
     def check_records(self, limits: RequestLimits = READ_LIMITS) -> DatasetFile:

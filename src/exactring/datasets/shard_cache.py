@@ -62,8 +62,8 @@ def cache_metadata(directory: Path, source: Path, dataset_hash: str) -> PageRead
         reader = PageReader(source, dataset_hash)
         with suppress(OSError):
             delete_cached_shards(directory)
-            for name in METADATA_NAMES.values():
-                write_durably(directory / name, (source / name).read_bytes())
+            write_durably(directory / INDEX_NAME, reader.export_index())
+            write_durably(directory / MANIFEST_NAME, (source / MANIFEST_NAME).read_bytes())
         return reader
 
 

@@ -16,7 +16,7 @@ from exactring.cluster.settings import (
     ReplayedBundle,
     RunSettings,
 )
-from exactring.cluster.sizing import estimate_interval_bytes, is_faster_than_ring
+from exactring.cluster.sizing import estimate_interval_bytes, estimate_step_ns, is_faster_than_ring
 from exactring.errors import InputError
 from exactring.object_store import S3Path
 from exactring.storage.directories.run_directory import (
@@ -25,6 +25,8 @@ from exactring.storage.directories.run_directory import (
     list_machine_directories,
 )
 from exactring.system.resources import count_available_cores, read_available_memory_bytes
+
+_REQUEST_TIME_S = 0.0025  # of processor time in boto3, which holds the GIL
 
 
 def plan_local_intervals(
@@ -43,7 +45,8 @@ def plan_local_intervals(
     interval_bytes = estimate_interval_bytes(run.job)
     fitting_count = read_available_memory_bytes() // interval_bytes
     count = min(interval_count, requested_count or min(thread_count, fitting_count))
-    is_preferred = count > 1 and (requested_count is not None or not _has_remote_dataset(run))
+    has_few_requests = _estimate_request_time_s(run) * 1e9 <= estimate_step_ns(run.job) / 4
+    is_preferred = count > 1 and (requested_count is not None or has_few_requests)
     may_grow = _may_continue_in_parallel(run, bundle, requested_count)
     if not _uses_intervals(settings.run_directory, requested_count, is_preferred, may_grow):
         return settings
@@ -74,9 +77,10 @@ def plan_cluster_intervals(
     if requested_count is None:
         is_preferred = (
             settings.store_url is None
-            and not _has_remote_dataset(run)
             and estimate_interval_bytes(run.job) <= read_available_memory_bytes()
-            and is_faster_than_ring(run.job, count, run.options.min_workers)
+            and is_faster_than_ring(
+                run.job, count, run.options.min_workers, _estimate_request_time_s(run)
+            )
         )
     else:
         count, is_preferred = min(count, requested_count), True
@@ -107,9 +111,10 @@ def _may_continue_in_parallel(
     return count > 1 and _count_intervals(run, bundle) > 0
 
 
-def _has_remote_dataset(run: RunSettings) -> bool:
-    """A ring's machines cache such a dataset; an interval would request every block of a step."""
-    return isinstance(run.paths.dataset, S3Path)
+def _estimate_request_time_s(run: RunSettings) -> float:
+    """A ring's machines cache a dataset in a store; an interval requests every block of a step."""
+    block_count = run.job.global_batch_size / run.job.block_size
+    return block_count * _REQUEST_TIME_S * isinstance(run.paths.dataset, S3Path)
 
 
 def _uses_intervals(

@@ -13,15 +13,18 @@ from collections.abc import Callable
 from typing import Any
 
 from exactring.cluster.settings import WorkerSettings
+from exactring.datasets.remote_dataset import RemoteDataset
 from exactring.datasets.source import open_source
 from exactring.errors import InputError, OverflowRefusal
 from exactring.kernels.threads import ThreadPool
+from exactring.numerics.sampling.schedule import Schedule
 from exactring.numerics.step_summary import StepSummary
 from exactring.object_store import parse_path
 from exactring.replay.intervals.client import IntervalClient
 from exactring.replay.intervals.loading import Result, TrainerLoader, retry_while_unavailable
 from exactring.replay.intervals.messages import Assignment, Mismatch, TaskInput, TaskReport
 from exactring.replay.intervals.snapshots import SnapshotWriter
+from exactring.replay.intervals.step_pages import StepPages
 from exactring.step.ledger_entries import build_start_entry, build_step_entry
 from exactring.step.local_trainer import LocalTrainer
 from exactring.storage.bitmap_cache import load_cached_bitmaps
@@ -58,6 +61,7 @@ class IntervalRunner:
         self._is_stopping = False
         self._heartbeat_time_s = 0.0  # the processor time of that thread
         self._problem: str | None = None
+        self._pages: StepPages | None = None
 
     def run_interval(self, settings: WorkerSettings) -> None:
         """Report a mismatch or a last snapshot."""
@@ -81,6 +85,7 @@ class IntervalRunner:
             failpoints.hit("step.before_commit")
             index = trainer.step - task.start_step
             try:
+                self._load_pages(trainer)
                 mismatch = _compare_next_step(
                     trainer, entries[index], entries[index + 1], self._retry_request
                 )
@@ -116,9 +121,16 @@ class IntervalRunner:
         bitmaps = self._retry_request(
             lambda: load_cached_bitmaps(directory, job, dataset, list_copies)
         )
+        if isinstance(source, RemoteDataset):
+            last_step = self._assignment.task.stop_step
+            source = self._pages = StepPages(source, Schedule(job, bitmaps), last_step)
         loader = TrainerLoader(task_input, source, bitmaps, self._pool)
         trainer = loader.load_snapshot(self._store, snapshot_id) if snapshot_id else None
         return trainer or loader.load_origin(self._client, self._retry_request)
+
+    def _load_pages(self, trainer: LocalTrainer) -> None:
+        if pages := self._pages:
+            self._retry_request(lambda: pages.load_step(trainer.step + 1, trainer.cursor))
 
     def _retry_request(self, request: Callable[[], Result]) -> Result:
         result = retry_while_unavailable(request, self._record_problem)

@@ -4,6 +4,7 @@ import hashlib
 import logging
 from collections.abc import Sequence
 from concurrent.futures import Executor
+from contextlib import suppress
 from functools import partial
 from typing import NamedTuple
 
@@ -15,6 +16,7 @@ from exactring.cluster.worker.pages.page_requests import Address, PageClient
 from exactring.cluster.worker.pages.store_access import StoreAccess
 from exactring.datasets.dataset import PageTable
 from exactring.datasets.shard_cache import ShardCache
+from exactring.errors import ExactringError
 from exactring.job.arrays import Bytes, Int64Array
 from exactring.transport.endpoint import TlsContexts
 
@@ -70,6 +72,7 @@ class PageExchange:
     """Fetches pages for one worker in one generation. Machine 0 is its own.
 
     A shard's pages come from its owner, or until that has the shard, from any machine that does.
+    If none does, a few pages come straight from the store, and many wait for the owner's download.
     """
 
     def __init__(
@@ -91,6 +94,7 @@ class PageExchange:
             machine_indices[assign_shards(names, cache.shard_count, index)] for index in range(2)
         )
         self._sources = self.owners.copy()
+        self._is_uncached = np.zeros(cache.shard_count, np.bool_)  # as of locate_shards
         spare_shards = np.flatnonzero((self.second_owners == 0) & (self.owners != 0)).tolist()
         cache.set_share(np.flatnonzero(self.owners == 0).tolist(), spare_shards)
 
@@ -111,6 +115,7 @@ class PageExchange:
                 partial(self._read_cached_rows, table), sources[order[starts]].tolist(), groups
             )
             rows = np.sort(np.concatenate([_NO_ROWS, *results]))
+        rows = self._read_uncached_rows(table, rows)
         groups = [rows[part] for _, part in self.cache.split_pages(table.page_numbers[rows])]
         list(self._executor.map(partial(self._load_rows, table), groups))
 
@@ -123,6 +128,7 @@ class PageExchange:
             is_preferred = (sources[shards] == _NO_SOURCE) | (self.owners[shards] == machine_index)
             sources[shards[is_preferred]] = machine_index
         self._sources = np.where(sources == _NO_SOURCE, self.owners, sources)
+        self._is_uncached = sources == _NO_SOURCE
         return inventories
 
     def list_shards(self, machine_index: int) -> set[int]:
@@ -171,6 +177,24 @@ class PageExchange:
             else:
                 remaining.append(part)
         return np.concatenate(remaining)
+
+    def _read_uncached_rows(self, table: PageTable, rows: Int64Array) -> Int64Array:
+        """Return the rows that are left. All workers together must cost less than the shards do."""
+        dataset = self.cache.dataset
+        is_uncached = self._is_uncached[table.page_numbers[rows] // self.cache.shard_page_count]
+        if not is_uncached.any():
+            return rows
+        cost_bytes = dataset.estimate_cost_bytes(table.page_numbers[rows[is_uncached]])
+        uncached_bytes = self._is_uncached.mean() * dataset.reader.layout.file_bytes
+        if 2 * cost_bytes * len(self.peers.members) < uncached_bytes:
+            with suppress(ExactringError):  # an owner may reach the store, or reports the cause
+                self.access.check_store()
+                for part in self._split_rows(rows[is_uncached]):
+                    self.peers.cancellation.raise_if_cancelled()
+                    dataset.fill_table(pages := self.cache.allocate_table(table.page_numbers[part]))
+                    table.pages[part] = pages.pages
+                return rows.compress(~is_uncached)
+        return rows
 
     def _load_rows(self, table: PageTable, rows: Int64Array) -> None:
         """Have a machine verify or download the shard of rows; or else read the store."""

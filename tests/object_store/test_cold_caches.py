@@ -1,0 +1,86 @@
+"""Steps read a few pages straight from the store, instead of waiting for whole shards."""
+
+import threading
+
+import numpy as np
+import pytest
+
+from exactring import api
+from exactring.audit.run_settings import load_job_or_bundle
+from exactring.cluster.protocol import Member
+from exactring.cluster.worker.cancellation import Cancellation
+from exactring.cluster.worker.pages.page_exchange import Peers
+from exactring.cluster.worker.pages.page_prefetch import PagePrefetcher
+from exactring.data.synthetic_files import write_synthetic_loans
+from exactring.datasets.shard_cache import ShardCache
+from exactring.datasets.source import open_source
+from exactring.job.spec import SyntheticSpec
+from exactring.numerics.sampling.schedule import Schedule
+from exactring.object_store import StoreUnavailableError, parse_path
+from exactring.replay.intervals.step_pages import StepPages
+from exactring.system.background import start_daemon_call
+from tests.support.s3_server import BUCKET, S3Server, requires_s3
+from tests.support.tables import assert_batches_equal
+from tests.support.waiting import wait_until
+
+pytestmark = requires_s3
+LOCATION = parse_path(f"s3://{BUCKET}/dataset")
+
+
+@pytest.fixture(scope="module")
+def stored(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("cold")
+    spec = SyntheticSpec(record_count=200_000, categorical_cardinalities=(50,))
+    write_synthetic_loans(directory / "loans.parquet", spec)
+    api.prepare(directory / "loans.parquet", directory / "dataset", label="default")
+    (directory / "job.toml").write_text(
+        'steps = 9\nglobal_batch_size = 64\ndata.path = "dataset"\ndata.block_size = 32\n'
+        "model.hidden_sizes = [4]\n"
+    )
+    job = load_job_or_bundle(directory / "job.toml")[0]
+    with S3Server(directory / "s3") as server:
+        for path in (directory / "dataset").iterdir():
+            server.write_object(f"dataset/{path.name}", path.read_bytes())
+        yield server, job, open_source(job, directory / "dataset")
+
+
+def assert_step_records(source, stored, step):
+    schedule = Schedule(stored[1])
+    indices = schedule.select_samples(step, schedule.find_cursor(step - 1)).get_indices(0, 64)
+    assert_batches_equal(source.read_batch(indices), stored[2].read_batch(indices))
+
+
+def test_first_step_does_not_wait_for_a_shard(stored, monkeypatch, tmp_path):
+    stored[0].configure_clients(monkeypatch)
+    job, may_download, download_shard = stored[1], threading.Event(), ShardCache.download_shard
+    monkeypatch.setattr(
+        ShardCache, "download_shard", lambda *x: may_download.wait() and download_shard(*x)
+    )
+    prefetcher = PagePrefetcher(job, Schedule(job), LOCATION, tmp_path, None)
+    peers = Peers([Member("machine", "127.0.0.1", 0, 1, True)], 0, None, Cancellation())
+    try:
+        prefetcher.begin_generation(peers)
+        window = start_daemon_call(lambda: prefetcher.wait_for_slice(1, 0, range(64)), "step")
+        assert_step_records(window.result(60), stored, 1)
+        may_download.set()
+        cache = window.result().cache
+        wait_until(lambda: len(cache.list_cached_shards()) == cache.shard_count, 120)
+    finally:
+        may_download.set()
+        peers.cancellation.cancel()
+
+
+def test_interval_requests_the_next_step_ahead_and_survives_faults(stored, monkeypatch):
+    server, job = stored[0].configure_clients(monkeypatch), stored[1]
+    pages = StepPages(open_source(job, LOCATION), Schedule(job), 3)
+    pages.load_step(1, 0)
+    pages._prefetches[2, 64].result(60)
+    server.inject_fault = lambda _: (403, "AccessDenied")
+    pages.load_step(2, 64)
+    assert_step_records(pages, stored, 2)
+    with pytest.raises(StoreUnavailableError):
+        pages.load_step(3, 128)
+    server.reset_faults()
+    pages.load_step(3, 128)
+    np.invert(pages._table.pages, out=pages._table.pages)
+    assert_step_records(pages, stored, 3)
