@@ -1,50 +1,64 @@
 """Recomputing, in the exporting process, an archive of which the run has no readable copy."""
 
 from collections.abc import Callable, Iterator
-from contextlib import closing
 
 from exactring.cluster.sizing import count_useful_threads
-from exactring.datasets.bitmaps import Bitmaps
 from exactring.datasets.source import open_source
-from exactring.errors import ExactringError, InputError, MismatchError
+from exactring.errors import InputError, MismatchError
 from exactring.job.arrays import Int32Array
 from exactring.job.layout import Layout
 from exactring.job.spec import Job, JobPaths
 from exactring.kernels.threads import ThreadPool
+from exactring.saved_state.sources import ClusterSource
 from exactring.step.local_trainer import LocalTrainer
-from exactring.storage.checkpoints.chunk_file import ChunkState
-from exactring.storage.checkpoints.manifest import hash_chunk_state, hash_manifest, split_hashes
+from exactring.storage.checkpoints.manifest import hash_chunk_state, hash_manifest
 from exactring.storage.checkpoints.parent_model import ParentModel
-from exactring.storage.checkpoints.store import CheckpointStore
 from exactring.storage.commit_record import CheckpointId, History
 from exactring.system.resources import count_available_cores
 
 
-def recompute_archive(
-    history: History,
-    archive: CheckpointId,
-    store: CheckpointStore,
-    *,
-    previous: CheckpointId | None,
-    paths: JobPaths,
-    bitmaps: Bitmaps,
-) -> None:
-    """Add archive to store, by training from previous in store, or else from step 0."""
-    job = history.job
-    position = (previous.step, history.entries[previous.step].data_cursor) if previous else None
-    source = open_source(job, paths.dataset)
-    read_master = _open_parent(job, paths) if job.model.warm_start_hash and not previous else None
-    with closing(ThreadPool(min(count_available_cores(), count_useful_threads(job)))) as pool:
-        trainer = LocalTrainer(job, source, pool, read_master, bitmaps=bitmaps, position=position)
-        if previous:
-            _load_checkpoint(trainer, store, previous)
+class ArchiveRecomputer:
+    def __init__(self, source: ClusterSource, history: History) -> None:
+        self._source, self._history = source, history
+        self._pool = ThreadPool(min(count_available_cores(), count_useful_threads(history.job)))
+        self._trainer: LocalTrainer | None = None  # at the archive that was computed last
+
+    def close(self) -> None:
+        self._pool.close()
+
+    def compute_archive(
+        self, archive: CheckpointId, previous: CheckpointId | None
+    ) -> tuple[bytes, Iterator[bytes]]:
+        """Return its manifest and states, by training from previous, or else from step 0.
+
+        previous is the result of the last call, or a checkpoint that the source has.
+        """
+        trainer, self._trainer = self._trainer, None
+        if trainer is None or previous is None or trainer.step != previous.step:
+            del trainer  # so that only one state is in memory
+            trainer = self._create_trainer(previous)
         while trainer.step < archive.step:
             trainer.run_step()
-    manifest = b"".join(chunk.state_hash for chunk in _export_chunks(trainer))
-    if hash_manifest(manifest) != archive.manifest_hash:
-        raise MismatchError(f"the recomputed step {archive.step} differs from the published one")
-    store.write_chunks(archive.step, _export_chunks(trainer), name="all")
-    store.write_manifest(archive.step, manifest)
+        manifest = b"".join(map(hash_chunk_state, _export_states(trainer)))
+        if hash_manifest(manifest) != archive.manifest_hash:
+            raise MismatchError(
+                f"the recomputed step {archive.step} differs from the published one"
+            )
+        self._trainer = trainer
+        return manifest, _export_states(trainer)
+
+    def _create_trainer(self, previous: CheckpointId | None) -> LocalTrainer:
+        history, job, paths = self._history, self._history.job, self._source.files.read_paths()
+        position = (previous.step, history.entries[previous.step].data_cursor) if previous else None
+        bitmaps, records = self._source.open_bitmaps(job), open_source(job, paths.dataset)
+        is_warm_start = job.model.warm_start_hash and not previous
+        read_master = _open_parent(job, paths) if is_warm_start else None
+        trainer = LocalTrainer(
+            job, records, self._pool, read_master, bitmaps=bitmaps, position=position
+        )
+        for item in enumerate(self._source.read_states(history, previous) if previous else ()):
+            trainer.load_chunk(*item)
+        return trainer
 
 
 def _open_parent(job: Job, paths: JobPaths) -> Callable[[int], Int32Array]:
@@ -54,19 +68,6 @@ def _open_parent(job: Job, paths: JobPaths) -> Callable[[int], Int32Array]:
     return lambda index: next(iter(parent.read_chunks([index])))
 
 
-def _load_checkpoint(
-    trainer: LocalTrainer, store: CheckpointStore, checkpoint: CheckpointId
-) -> None:
-    step = checkpoint.step
-    if (manifest := store.read_manifest(step, checkpoint.manifest_hash)) is None:
-        raise ExactringError(f"{store.directory} has no intact manifest of step {step}")
-    for index, state in enumerate(store.read_chunks(step, enumerate(split_hashes(manifest)))):
-        if state is None:
-            raise ExactringError(f"{store.directory} has no intact chunk {index} of step {step}")
-        trainer.load_chunk(index, state)
-
-
-def _export_chunks(trainer: LocalTrainer) -> Iterator[ChunkState]:
+def _export_states(trainer: LocalTrainer) -> Iterator[bytes]:
     for index in range(trainer.layout.chunk_count):
-        state = trainer.held_state.export_chunk(index).data
-        yield ChunkState(index, hash_chunk_state(state), state)
+        yield trainer.held_state.export_chunk(index).tobytes()

@@ -3,24 +3,24 @@
 import importlib.metadata
 import platform
 import shutil
-from contextlib import suppress
+from concurrent.futures import Future
+from contextlib import closing, suppress
+from functools import partial
 from pathlib import Path
 
 import msgspec
 
 import exactring
-from exactring.audit.archive_export import export_archives
+from exactring.audit.archive_export import COPY_THREAD_COUNT, ArchiveExporter
 from exactring.audit.verify import Verification, check_bundle, verify_bundle
-from exactring.cluster.run_reader import RunReader, open_run
 from exactring.datasets.bundle_files import CHECKSUMS_NAME, JOB_NAME, SIGNATURE_SUFFIX, SIGNER_NAME
 from exactring.datasets.regular_files import open_regular_file
 from exactring.datasets.stored_lineage import LINEAGE_NAME
+from exactring.engines.parallel import OrderedPool
 from exactring.errors import IncompleteCopyError, InputError, MismatchError
 from exactring.job.hashes import hash_job
-from exactring.job.layout import Layout
 from exactring.job.spec import hash_json
 from exactring.saved_state.bundle import (
-    CHECKPOINTS_NAME,
     EVENTS_NAME,
     LEDGER_NAME,
     PREPROCESSING_NAME,
@@ -28,6 +28,7 @@ from exactring.saved_state.bundle import (
     Bundle,
     BundleSummary,
 )
+from exactring.saved_state.bundle_writer import BundleWriter
 from exactring.saved_state.checksums import write_checksums
 from exactring.saved_state.outputs import find_written_bundle, write_bundle_directory
 from exactring.saved_state.signatures import (
@@ -41,13 +42,8 @@ from exactring.saved_state.sources import (
     BundleSource,
     ClusterSource,
     Step,
-    get_manifest,
     open_saved_run,
 )
-from exactring.saved_state.weights import extract_master
-from exactring.storage.checkpoints.manifest import split_hashes
-from exactring.storage.checkpoints.model_file import write_model_file
-from exactring.storage.checkpoints.store import CheckpointStore
 from exactring.storage.commit_record import EMPTY_HASH, CheckpointId, History
 from exactring.storage.ledger.entry import encode_entries
 from exactring.system.files import create_directory, hash_file, replace_durably, write_durably
@@ -83,7 +79,8 @@ def export_signed_bundle(
     ):
         return _report_export(source, *earlier)
     problems: list[str] = []
-    with write_bundle_directory(output_directory) as directory:
+    with write_bundle_directory(output_directory) as writer:
+        directory = writer.directory
         if isinstance(source, BundleSource):
             original = check_bundle(source.bundle)
             _copy_files(source.bundle, directory)
@@ -91,9 +88,10 @@ def export_signed_bundle(
             if signing_key is None:
                 return copy
         else:
-            problems = _write_bundle(source, open_run(run, credentials), directory)
-        _seal_bundle(directory, signing_key)
-        verification = check_bundle(bundle := Bundle(directory))
+            problems = _write_bundle(source, writer)
+        _seal_bundle(writer, signing_key)
+        bundle = Bundle(directory)
+        verification = check_bundle(bundle, streamed_names=writer.checksums.keys())
     if problems:
         raise IncompleteCopyError(
             f"{output_directory} is a valid bundle, but lacks {len(problems)} archives: "
@@ -135,31 +133,44 @@ def _report_export(
     return verification
 
 
-def _write_bundle(source: ClusterSource, reader: RunReader, directory: Path) -> list[str]:
+def _write_bundle(source: ClusterSource, writer: BundleWriter) -> list[str]:
     """Return, for each archive that the bundle lacks, the cause."""
-    store = CheckpointStore(directory / CHECKPOINTS_NAME)
+    directory, file_copies = writer.directory, dict[str, Future[None]]()
+
+    def start_copies(history: History) -> None:
+        exporter.start_copies(history)
+        if history.job.data.dataset_hash is not None:
+            for name, blob_hash in source.files.list_bundle_files(history.job).items():
+                if name not in file_copies:
+                    write_file = partial(writer.write_file, f"{PREPROCESSING_NAME}/{name}")
+                    arguments = name, blob_hash, write_file
+                    file_copies[name] = pool.submit_task(source.files.stream_file, *arguments)
 
     def copy_head(history: History) -> History:
-        shutil.rmtree(store.directory, ignore_errors=True)  # of an earlier attempt
-        source.copy_checkpoint(history, history.record.checkpoints[-1], store)
+        if history.record.step == history.job.steps:
+            start_copies(history)
+        exporter.copy_checkpoint(history, history.record.checkpoints[-1])
         return history
 
-    # The head comes first, because it is the only part that a live run deletes.
-    history = source.read_newest(copy_head)
+    with (
+        closing(ArchiveExporter(source, writer)) as exporter,
+        OrderedPool(COPY_THREAD_COUNT) as pool,
+    ):
+        # The head of an unfinished run comes first, because it is the only part that gets deleted.
+        history = source.read_newest(copy_head)
+        start_copies(history)
+        archives, problems = exporter.finish_archives(history)
+        for file_copy in file_copies.values():
+            file_copy.result()
     job, head = history.job, history.record.checkpoints[-1]
-    archives, problems = export_archives(source, reader, history, store)
     checkpoints = (*archives, head)
     if job.model.warm_start_hash is not None and checkpoints[0].step != 0:
         raise InputError(
             "the run has no checkpoint of step 0, which the bundle of a warm start needs; for a "
             "replay, export the replayed bundle instead"
         )
-    _write_model(history, store, directory)
     dataset_path = None
     if job.data.dataset_hash is not None:
-        source.files.copy_package(directory / PREPROCESSING_NAME)
-        source.files.copy_exclusion_lists(directory / PREPROCESSING_NAME)
-        source.files.copy_bitmaps(job, directory / PREPROCESSING_NAME)
         dataset_path = source.read_dataset_path(job.data.dataset_hash)
     if lineage := source.read_lineage(job):
         write_durably(directory / LINEAGE_NAME, lineage)
@@ -171,18 +182,13 @@ def _write_bundle(source: ClusterSource, reader: RunReader, directory: Path) -> 
     return problems
 
 
-def _seal_bundle(directory: Path, signing_key: SigningKey | None) -> None:
+def _seal_bundle(writer: BundleWriter, signing_key: SigningKey | None) -> None:
+    directory = writer.directory
     if signing_key is not None:
         write_durably(directory / SIGNER_NAME, encode_public_key(signing_key))
-    write_checksums(directory)
+    write_checksums(directory, writer.checksums)
     if signing_key is not None:
         sign_file(directory / CHECKSUMS_NAME, signing_key)
-
-
-def _write_model(history: History, store: CheckpointStore, directory: Path) -> None:
-    layout, head = Layout(history.job), history.record.checkpoints[-1]
-    states = store.read_chunks(head.step, enumerate(split_hashes(get_manifest(history, head))))
-    write_model_file(directory, layout, map(extract_master, filter(None, states)))
 
 
 def _summarize_history(

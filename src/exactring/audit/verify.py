@@ -3,7 +3,8 @@
 import itertools
 import logging
 from collections import deque
-from collections.abc import Collection, Iterator
+from collections.abc import Callable, Collection, Iterable, Iterator, Set
+from functools import partial
 from pathlib import Path
 
 import msgspec
@@ -27,7 +28,7 @@ from exactring.job.constraints import describe_constraints
 from exactring.job.hashes import hash_job_settings
 from exactring.job.job_file import summarize_synthetic
 from exactring.job.layout import Layout
-from exactring.job.spec import Direction
+from exactring.job.spec import Direction, Job
 from exactring.numerics.model.checks.bounds import prove_bounds
 from exactring.saved_state.bundle import (
     EVENTS_NAME,
@@ -35,14 +36,17 @@ from exactring.saved_state.bundle import (
     PREPROCESSING_NAME,
     SUMMARY_NAME,
     Bundle,
+    get_chunks_name,
     get_manifest_name,
 )
 from exactring.saved_state.checksums import HASH_THREAD_COUNT
 from exactring.saved_state.signatures import check_signature
 from exactring.saved_state.weights import (
     check_masters,
+    check_zero_moments,
+    extract_master,
     read_bundle_masters,
-    read_checkpoint_masters,
+    read_checkpoint_states,
 )
 from exactring.storage.checkpoints.model_file import MODEL_FILE_NAME
 from exactring.storage.ledger.entry import LedgerEntry, link_entry
@@ -91,11 +95,18 @@ def verify_bundle(
 
 
 def check_bundle(
-    bundle: Bundle, expected_hash: ExpectedHashes = None, trusted_signers: Collection[str] = ()
+    bundle: Bundle,
+    expected_hash: ExpectedHashes = None,
+    trusted_signers: Collection[str] = (),
+    streamed_names: Set[str] = frozenset(),
 ) -> Verification:
-    """Like verify_bundle, for a caller that goes on to use the bundle that was checked."""
+    """Like verify_bundle, for a caller that goes on to use the bundle that was checked.
+
+    The files streamed_names are not read: `export` has checked them while it wrote them.
+    """
     summary = bundle.summary
-    bundle.check_listing()
+    bundle.check_listing(streamed_names)
+    bundle.checked_names |= streamed_names
     signer = _find_signer(bundle)
     if trusted_signers and signer not in trusted_signers:
         state = f"signed by key {signer}" if signer else "not signed"
@@ -113,16 +124,10 @@ def check_bundle(
             f"{bundle.directory} lacks the checkpoint of step 0, without which a warm-started "
             "job cannot be replayed"
         )
-    retained_steps = {0, *steps}
-    entries = {item.step: item for item in bundle.read_entries() if item.step in retained_steps}
+    entries = _read_entries(bundle, {0, *steps})
     _check_job(bundle, entries[0])
-    _check_weights(bundle, entries, steps)
-    if bundle.job.model.monotonic:
-        # The model file has the weights hash of the last checkpoint, so that proof covers it.
-        layout = Layout(bundle.job)
-        _prove_constraints(bundle, {s: read_checkpoint_masters(bundle, layout, s) for s in steps})
-    if bundle.job.model.columns:
-        _prove_selection(bundle, steps[-1])
+    _check_column_names(bundle)
+    _check_weights(bundle, entries, steps, streamed_names)
     _check_bitmaps(bundle)
     check_excluded_rows(bundle, decode_lineage(bundle.read_lineage(), bundle.job).dataset)
     package_hash = bundle.compute_package_hash()
@@ -160,7 +165,7 @@ def read_verified_model(bundle: Bundle) -> Iterator[Int32Array]:
     The iterator checks the weights hash after the last chunk, so the caller must exhaust it.
     """
     job, step = bundle.job, bundle.summary.step
-    entries = {item.step: item for item in bundle.read_entries() if item.step in (0, step)}
+    entries = _read_entries(bundle, {0, step})
     _check_job(bundle, entries[0])
     decode_lineage(bundle.read_lineage(), job)
     _find_signer(bundle)
@@ -169,8 +174,44 @@ def read_verified_model(bundle: Bundle) -> Iterator[Int32Array]:
     if not job.model.monotonic:
         return masters
     dense_masters = list(itertools.islice(masters, layout.dense_chunk_count))
-    _prove_constraints(bundle, {step: iter(dense_masters)})
+    _check_column_names(bundle)
+    _prove_constraints(job, layout, dense_masters, step)
     return itertools.chain(dense_masters, masters)
+
+
+def check_checkpoint(
+    job: Job, layout: Layout, entry: LedgerEntry, states: Iterable[bytes], is_last: bool
+) -> Iterator[bytes]:
+    """Yield states; after the last, raise MismatchError unless entry and job describe them.
+
+    The model file has the weights hash of the last checkpoint, so that one's proofs cover it.
+    """
+    pending, dense_masters = deque[bytes](), []
+    proves_selection = is_last and job.model.columns
+    dense_count = layout.dense_chunk_count if job.model.monotonic or proves_selection else 0
+
+    def list_masters() -> Iterator[Int32Array]:
+        for chunk_index, state in enumerate(states):
+            if entry.step == 0:
+                check_zero_moments(chunk_index, state)
+            pending.append(state)
+            yield extract_master(state)
+
+    for index, master in enumerate(check_masters(layout, entry, list_masters(), "the checkpoint")):
+        if index < dense_count:
+            dense_masters.append(master.copy())  # without the moments
+        yield pending.popleft()
+    if job.model.monotonic:
+        _prove_constraints(job, layout, dense_masters, entry.step)
+    if proves_selection:
+        prove_selection(layout, dense_masters, f"step {entry.step}")
+
+
+def _read_entries(bundle: Bundle, steps: Set[int]) -> dict[int, LedgerEntry]:
+    _ = bundle.job  # so that it is cached in bundle, and not only in its view
+    return bundle.download_once(
+        lambda view: {item.step: item for item in view.read_entries() if item.step in steps}
+    )
 
 
 def _find_signer(bundle: Bundle) -> str | None:
@@ -259,7 +300,10 @@ def _check_preprocessing(bundle: Bundle) -> None:
 def _check_bitmaps(bundle: Bundle) -> None:
     """The chain covers only the hash of an exclusion's bitmap, and not its bounds or count."""
     job, record_count = bundle.job, bundle.job.data.record_count
-    counts = {item: _count_set_bits(bundle, item) for item in job.list_bitmap_hashes()}
+    counts = {
+        item: bundle.download_once(partial(_count_set_bits, bitmap_hash=item))
+        for item in job.list_bitmap_hashes()
+    }
     sets = [(item.records, item.start, item.stop) for item in job.exclusions]
     for records, start, stop in [*sets, (job.data.excluded_records, 0, record_count)]:
         if records and (name := records.bitmap_hash):
@@ -299,7 +343,8 @@ def _check_other_files(bundle: Bundle) -> None:
         for index in range(len(job.data.categorical_names)):
             name = f"{PREPROCESSING_NAME}/{get_vocabulary_name(index)}"
             limits[name] = remaining_bytes
-            remaining_bytes = max(0, remaining_bytes - bundle.read_size(name))
+            if name not in bundle.checked_names:
+                remaining_bytes = max(0, remaining_bytes - bundle.read_size(name))
     for name in sorted(bundle.checksums.keys() - bundle.checked_names - limits.keys()):
         if not name.endswith(".manifest"):  # manifests are addressed by hash, so others are inert
             raise MismatchError(
@@ -307,38 +352,48 @@ def _check_other_files(bundle: Bundle) -> None:
             )
         limits[name] = bundle.read_size(get_manifest_name(bundle.summary.checkpoints[-1]))
 
-    def check_file(name: str) -> None:
-        with bundle.open_file(name, limits[name]):
+    def check_file(name: str, view: Bundle) -> None:
+        with view.open_file(name, limits[name]):
             pass
 
+    _run_checks(bundle, [partial(check_file, x) for x in limits if x not in bundle.checked_names])
+
+
+def _run_checks(bundle: Bundle, checks: Iterable[Callable[[Bundle], None]]) -> None:
     with ThreadExecutor(HASH_THREAD_COUNT) as executor:
-        list(executor.map(check_file, limits))
+        list(executor.map(bundle.download_once, checks))
 
 
-def _prove_constraints(bundle: Bundle, masters_by_step: dict[int, Iterator[Int32Array]]) -> None:
+def _check_column_names(bundle: Bundle) -> None:
+    """Tie the indices of the job's constraints and selection to the names in the manifest."""
+    job = bundle.job
+    if job.synthetic is None and (job.model.monotonic or job.model.columns):
+        manifest = read_manifest(bundle.directory / PREPROCESSING_NAME, job.data.dataset_hash)
+        if job.model.monotonic:
+            from exactring.audit import monotonic_proof
+
+            monotonic_proof.check_constrained_columns(job, manifest.preprocessing)
+        check_selected_names(job, manifest.preprocessing.list_feature_names())
+
+
+def _prove_constraints(job: Job, layout: Layout, masters: list[Int32Array], step: int) -> None:
     from exactring.audit import monotonic_proof  # loads the kernels of the level tables
 
+    monotonic_proof.prove_constraints(job, layout, iter(masters), f"step {step}")
+
+
+def _check_weights(
+    bundle: Bundle, entries: dict[int, LedgerEntry], steps: list[int], skipped_names: Set[str]
+) -> None:
     job, layout = bundle.job, Layout(bundle.job)
-    if job.synthetic is None:
-        manifest = read_manifest(bundle.directory / PREPROCESSING_NAME, job.data.dataset_hash)
-        monotonic_proof.check_constrained_columns(job, manifest.preprocessing)
-    for step, masters in masters_by_step.items():
-        monotonic_proof.prove_constraints(job, layout, masters, f"step {step}")
 
+    def check_model(view: Bundle) -> None:
+        deque(read_bundle_masters(view, layout, entries[steps[-1]]), maxlen=0)
 
-def _prove_selection(bundle: Bundle, step: int) -> None:
-    job, layout = bundle.job, Layout(bundle.job)
-    if job.synthetic is None:
-        manifest = read_manifest(bundle.directory / PREPROCESSING_NAME, job.data.dataset_hash)
-        check_selected_names(job, manifest.preprocessing.list_feature_names())
-    prove_selection(layout, read_checkpoint_masters(bundle, layout, step), f"step {step}")
+    def check_step(step: int, view: Bundle) -> None:
+        states = read_checkpoint_states(view, layout, step)
+        deque(check_checkpoint(job, layout, entries[step], states, step == steps[-1]), maxlen=0)
 
-
-def _check_weights(bundle: Bundle, entries: dict[int, LedgerEntry], steps: list[int]) -> None:
-    layout = Layout(bundle.job)
-    streams = [read_bundle_masters(bundle, layout, entries[bundle.summary.step])]
-    for step in steps:
-        masters = read_checkpoint_masters(bundle, layout, step)
-        streams.append(check_masters(layout, entries[step], masters, "the checkpoint"))
-    with ThreadExecutor(HASH_THREAD_COUNT) as executor:
-        list(executor.map(lambda stream: deque(stream, maxlen=0), streams))
+    checks: dict[str, Callable[[Bundle], None]] = {MODEL_FILE_NAME: check_model}
+    checks |= {get_chunks_name(step): partial(check_step, step) for step in steps}
+    _run_checks(bundle, [check for name, check in checks.items() if name not in skipped_names])

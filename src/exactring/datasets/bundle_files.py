@@ -4,12 +4,13 @@ SHA256SUMS is read once. Every later read is compared with it, so all results of
 describe the bundle hash that it reports, even if the directory is replaced meanwhile.
 """
 
+import copy
 import hashlib
 import re
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator, Set
 from contextlib import contextmanager, suppress
 from pathlib import Path
-from typing import BinaryIO
+from typing import BinaryIO, Self, TypeVar
 
 from exactring.datasets.regular_files import (
     MAX_DOCUMENT_BYTES,
@@ -20,6 +21,9 @@ from exactring.datasets.regular_files import (
 )
 from exactring.errors import InputError, MismatchError
 from exactring.object_store import AccessDeniedError, S3Path
+from exactring.system.hashing import BackgroundHash
+
+Result = TypeVar("Result")
 
 CHECKSUMS_NAME = "SHA256SUMS"
 SIGNER_NAME = "signer.pem"  # only in a signed bundle
@@ -41,7 +45,7 @@ class HashingReader:
     """Reads the first byte_count bytes of file in order, and hashes what it returns."""
 
     def __init__(self, file: BinaryIO, byte_count: int) -> None:
-        self._file, self._digest = file, hashlib.sha256()
+        self._file, self._digest = file, BackgroundHash()
         self.byte_count = self._remaining_count = byte_count
 
     def read(self, size: int) -> bytes:
@@ -54,10 +58,10 @@ class HashingReader:
         """Read the remaining bytes, and return the SHA-256 of the whole file."""
         while self.read(_BLOCK_BYTES):
             pass
-        return self._digest.hexdigest()
+        return self._digest.finish_hash()
 
     def _hash_content(self, content: bytes) -> bytes:
-        self._digest.update(content)
+        self._digest.add_content(content)
         self._remaining_count -= len(content)
         return content
 
@@ -88,6 +92,7 @@ class BundleFiles:
         self.directory = directory
         self.checksums = _read_checksums(directory / CHECKSUMS_NAME)
         self.checked_names: set[str] = set()  # the files that were read whole, and matched
+        self._confirms_downloads = True
         if not isinstance(directory, S3Path):
             for name in self.checksums:
                 # A missing file is an error only for the commands that need it.
@@ -98,6 +103,18 @@ class BundleFiles:
         """Return the bundle hash: the SHA-256 of CHECKSUMS_NAME."""
         return hashlib.sha256(encode_checksums(self.checksums)).hexdigest()
 
+    def download_once(self, read_files: Callable[[Self], Result]) -> Result:
+        """Call read_files with a view of this bundle that downloads each byte only once.
+
+        Only a mismatch repeats the call, with the downloads that rule out damage in transit.
+        """
+        if isinstance(self.directory, S3Path) and self._confirms_downloads:
+            view = copy.copy(self)
+            view._confirms_downloads = False
+            with suppress(MismatchError):
+                return read_files(view)
+        return read_files(self)
+
     def read_size(self, name: str) -> int:
         with _convert_read_errors(self.directory / name):
             return check_regular_file(self._resolve_name(name))
@@ -106,7 +123,9 @@ class BundleFiles:
     def open_file(self, name: str, max_bytes: int | None) -> Iterator[HashingReader]:
         """The content is compared with its checksum when the block ends without an exception."""
         with _convert_read_errors(path := self.directory / name):
-            file, byte_count = open_regular_file(self._resolve_name(name), max_bytes)
+            file, byte_count = open_regular_file(
+                self._resolve_name(name), max_bytes, self._confirms_downloads
+            )
             with file:
                 yield (reader := HashingReader(file, byte_count))
                 actual_hash = reader.finish_hash()
@@ -118,18 +137,21 @@ class BundleFiles:
         self.checked_names.add(name)
 
     def read_file(self, name: str, max_bytes: int = MAX_DOCUMENT_BYTES) -> bytes:
-        with self.open_file(name, max_bytes) as file:
-            return file.read(file.byte_count)
+        def read_content(bundle: BundleFiles) -> bytes:
+            with bundle.open_file(name, max_bytes) as file:
+                return file.read(file.byte_count)
+
+        return self.download_once(read_content)
 
     def read_optional_file(self, name: str) -> bytes:
         """Return no bytes if the file is neither listed nor present."""
         is_present = name in self.checksums or (self.directory / name).exists()
         return self.read_file(name) if is_present else b""
 
-    def check_listing(self) -> None:
-        """Raise MismatchError for any extra or missing file."""
+    def check_listing(self, streamed_names: Set[str] = frozenset()) -> None:
+        """Raise MismatchError for any extra file, or a missing one outside streamed_names."""
         with _convert_read_errors(self.directory):
-            names = list_file_names(self.directory)
+            names = list_file_names(self.directory) | streamed_names
         for name in sorted(names ^ self.checksums.keys()):
             self.read_size(name)  # its error tells an unlisted, a missing and an unreadable file
             raise InputError(f"cannot list the directory of {self.directory / name}")

@@ -249,7 +249,10 @@ def read_verified_file(
     path: Path, expected_hash: str, max_bytes: int = MAX_DOCUMENT_BYTES
 ) -> bytes:
     try:
-        content = read_regular_file(path, max_bytes)
+        content = read_regular_file(path, max_bytes, confirms_download=False)
+        if hashlib.sha256(content).hexdigest() == expected_hash:
+            return content
+        content = read_regular_file(path, max_bytes)  # it may have been damaged in transit
     except InvalidFileError as error:
         raise InputError(f"a dataset file was altered: {error}") from error
     except OSError as error:

@@ -1,11 +1,13 @@
 """Reading the files of a dataset, bundle or backup, whose type and size are not trusted."""
 
+import io
 import os
 import stat
 from pathlib import Path
 from typing import BinaryIO, cast
 
 from exactring.object_store import S3Path
+from exactring.object_store.reader import ObjectScanner
 
 MAX_DOCUMENT_BYTES = 256 << 20
 
@@ -24,18 +26,28 @@ def check_regular_file(path: Path, max_bytes: int | None = None) -> int:
     return status.st_size
 
 
-def open_regular_file(path: Path, max_bytes: int | None = None) -> tuple[BinaryIO, int]:
-    """Return the open file and its size, beyond which the caller must not read."""
+def open_regular_file(
+    path: Path, max_bytes: int | None = None, confirms_download: bool = True
+) -> tuple[BinaryIO, int]:
+    """Return the open file and its size, beyond which the caller must not read.
+
+    Without confirms_download, an object is not seekable, and may arrive damaged.
+    """
     if isinstance(path, S3Path):
         path = path.pin_version()
-        return cast(BinaryIO, path.open("rb")), check_regular_file(path, max_bytes)
+        file = (
+            path.open("rb") if confirms_download else io.BufferedReader(ObjectScanner(path.stat()))
+        )
+        return cast(BinaryIO, file), check_regular_file(path, max_bytes)
     byte_count = check_regular_file(path, max_bytes)
     return open(path, "rb", opener=_open_without_blocking), byte_count
 
 
-def read_regular_file(path: Path, max_bytes: int = MAX_DOCUMENT_BYTES) -> bytes:
+def read_regular_file(
+    path: Path, max_bytes: int = MAX_DOCUMENT_BYTES, confirms_download: bool = True
+) -> bytes:
     """Raises OSError as Path.read_bytes does, and its subclass InvalidFileError."""
-    file, byte_count = open_regular_file(path, max_bytes)
+    file, byte_count = open_regular_file(path, max_bytes, confirms_download)
     with file:
         return file.read(byte_count) or b""
 

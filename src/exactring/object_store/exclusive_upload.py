@@ -10,7 +10,7 @@ import contextlib
 import re
 import tempfile
 import uuid
-from collections.abc import Callable, Set
+from collections.abc import Callable, Iterable, Set
 from pathlib import Path
 
 from exactring.errors import InputError
@@ -22,6 +22,7 @@ from exactring.object_store.client import (
     UnsupportedRequestError,
 )
 from exactring.object_store.paths import S3Path
+from exactring.object_store.streamed_upload import StreamedUpload
 
 _READ_BYTES = 16 << 20
 
@@ -75,6 +76,18 @@ class DirectoryUpload:
         self._source, self._target, self._pattern = source, target, leftover_pattern
         self._first_name, self._last_name, self._writer = first_name, last_name, uuid.uuid4().hex
         self._is_claimed = False
+        self._streams: dict[str, StreamedUpload] = {}
+
+    def start_stream(self, name: str) -> StreamedUpload:
+        """Return the upload of a file that is not below source. upload_files completes it."""
+        self._streams[name] = StreamedUpload((self._target / name).object_name, self._writer)
+        return self._streams[name]
+
+    def abort_streams(self, names: Iterable[str] | None = None) -> None:
+        """Abort the incomplete uploads of names, or by default all of them."""
+        for name in list(self._streams) if names is None else names:
+            if stream := self._streams.pop(name, None):
+                stream.abort_upload()
 
     def upload_files(
         self, stored_names: Set[str] = frozenset(), task_names: Set[str] = frozenset()
@@ -85,7 +98,7 @@ class DirectoryUpload:
         those of upload_task_file.
         """
         paths = (path for path in self._source.rglob("*") if path.is_file())
-        names = {path.relative_to(self._source).as_posix() for path in paths}
+        names = {path.relative_to(self._source).as_posix() for path in paths} | {*self._streams}
         if not self._is_claimed:
             self.claim_target()
         if task_names:
@@ -165,7 +178,9 @@ class DirectoryUpload:
         return path.is_file() and path.read_bytes() != own_path.read_bytes()
 
     def _upload_file(self, name: str, check_state: Callable[[], None]) -> None:
-        _upload_conditionally(self._target / name, self._source / name, self._writer, check_state)
+        source = self._streams.get(name, self._source / name)
+        _upload_conditionally(self._target / name, source, self._writer, check_state)
+        self._streams.pop(name, None)
 
     def _read_writer(self, name: str) -> str | None:
         version = operations.read_version((self._target / name).object_name)
@@ -181,7 +196,7 @@ class DirectoryUpload:
 
 
 def _upload_conditionally(
-    path: S3Path, source: Path, writer: str, check_state: Callable[[], None]
+    path: S3Path, source: Path | StreamedUpload, writer: str, check_state: Callable[[], None]
 ) -> None:
     """Replace only a version of path that existed before check_state returned, and check it.
 
@@ -194,7 +209,10 @@ def _upload_conditionally(
         conditions = {"IfMatch": f'"{version.etag}"'} if version else {"IfNoneMatch": "*"}
         is_conditional &= version is None or bool(version.etag)
         try:
-            operations.upload_file(name, source, writer, conditions if is_conditional else None)
+            if isinstance(source, StreamedUpload):
+                source.complete_upload(conditions if is_conditional else None)
+            else:
+                operations.upload_file(name, source, writer, conditions if is_conditional else None)
             version = operations.read_version(name)
         except (PreconditionError, UnsupportedRequestError):
             if not is_conditional:
@@ -204,7 +222,10 @@ def _upload_conditionally(
             # With this writer, the client has repeated a request whose response was lost.
             if version is None or version.writer != writer:
                 continue
-        if version is not None and _has_content(version, source):
+        if isinstance(source, StreamedUpload):
+            if version and version.writer in (writer, "") and source.has_content(version):
+                return
+        elif version is not None and _has_content(version, source):
             return
     raise StoreUnavailableError(f"{path} differs from its source after {MAX_ATTEMPT_COUNT} uploads")
 

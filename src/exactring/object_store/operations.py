@@ -29,7 +29,7 @@ _FIRST_BACKOFF_S = 0.2
 _PART_BYTES = 16 << 20
 _UPLOAD_THREAD_COUNT = 8
 _S3_ETAG = re.compile(r"[0-9a-fA-F]{32}(-\d+)?")  # a web server's has the file's time and size
-_WRITER_KEY = "exactring-writer"
+WRITER_KEY = "exactring-writer"
 
 
 class ObjectName(NamedTuple):
@@ -209,7 +209,7 @@ def upload_file(
         open_client(str(name), WRITE_LIMITS) as client,
         create_transfer_manager(_ConditionalClient(client, conditions or {}), config) as manager,
     ):
-        options = {"Metadata": {_WRITER_KEY: writer}} if writer else {}
+        options = {"Metadata": {WRITER_KEY: writer}} if writer else {}
         manager.upload(str(source), name.bucket, name.key, options).result()
 
 
@@ -241,5 +241,5 @@ def _build_version(name: ObjectName, byte_count: int, response: dict[str, Any]) 
     modified = response.get("LastModified")
     time_ns = int(modified.timestamp()) * 10**9 if modified else 0
     metadata = {key.lower(): value for key, value in response.get("Metadata", {}).items()}
-    writer = metadata.get(_WRITER_KEY, "")
+    writer = metadata.get(WRITER_KEY, "")
     return ObjectVersion(name, _get_etag(response), byte_count, time_ns, writer)

@@ -3,12 +3,43 @@
 import errno
 import io
 import os
+from collections import deque
 from collections.abc import Callable
+from concurrent.futures import Future
+from functools import partial
+from typing import Any
 
-from exactring.object_store.operations import ObjectVersion, read_confirmed_range
+from exactring.object_store.operations import ObjectVersion, read_confirmed_range, read_range
+from exactring.system.background import start_daemon_call
 
 _MIN_REQUEST_BYTES = 64 << 10
 _MAX_READ_AHEAD_BYTES = 16 << 20
+_SCAN_REQUEST_BYTES, _SCAN_REQUEST_COUNT = 8 << 20, 6
+
+
+class ObjectScanner(io.RawIOBase):
+    """Downloads an object once, from its start, in concurrent requests. The caller hashes it."""
+
+    def __init__(self, version: ObjectVersion) -> None:
+        self._version, self._requested_count = version, 0
+        self._requests, self._block = deque[Future[bytes]](), memoryview(b"")
+
+    def readable(self) -> bool:
+        return True
+
+    def readinto(self, buffer: Any, /) -> int:
+        while len(self._requests) < _SCAN_REQUEST_COUNT and (
+            count := min(_SCAN_REQUEST_BYTES, self._version.st_size - self._requested_count)
+        ):
+            request = partial(read_range, self._version, self._requested_count, count)
+            self._requests.append(start_daemon_call(request, "download"))
+            self._requested_count += count
+        if not self._block and self._requests:
+            self._block = memoryview(self._requests[0].result())
+            self._requests.popleft()
+        count = min(len(buffer), len(self._block))
+        buffer[:count], self._block = self._block[:count], self._block[count:]
+        return count
 
 
 class ObjectReader(io.BufferedIOBase):

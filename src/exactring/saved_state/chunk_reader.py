@@ -1,14 +1,18 @@
 """Reading a published checkpoint from a run's local directories or from its workers."""
 
 import logging
+import threading
 import time
+from collections import defaultdict
 from collections.abc import Iterator
+from contextlib import closing
 
 from exactring.cluster.client import CoordinatorClient, UnavailableError
-from exactring.cluster.network.chunk_transfer import fetch_disk_chunks
+from exactring.cluster.network.chunk_transfer import DiskRequest, request_chunks
 from exactring.cluster.network.credentials import load_tls_contexts
 from exactring.cluster.run_reader import BackupReader, DirectoryReader, RunReader, find_client
 from exactring.cluster.status import CheckpointHolders
+from exactring.engines.parallel import OrderedPool
 from exactring.errors import ExactringError, InputError
 from exactring.saved_state.best_checkpoint import BEST_DIRECTORY
 from exactring.storage.backups.shards import ShardStore
@@ -16,8 +20,11 @@ from exactring.storage.checkpoints.manifest import split_hashes
 from exactring.storage.checkpoints.store import CheckpointStore
 from exactring.storage.directories.history import HistoryStore
 from exactring.system.background import ThreadExecutor
+from exactring.transport.connection import Connection
+from exactring.transport.endpoint import TlsContexts, open_request_connection
 
-WINDOW_CHUNK_COUNT = 64  # at most 32 MiB of chunk states are in memory
+WINDOW_CHUNK_COUNT = 64  # at most 32 MiB of chunk states
+WINDOW_COUNT = 4  # read at once, so that a slow holder leaves the network busy
 FETCH_THREAD_COUNT = 8
 FETCH_TIMEOUT_S = 10.0
 RECOVERY_TIMEOUT_S = 90.0  # with spare copies, at most a minute is recomputed
@@ -46,13 +53,22 @@ class ChunkReader:
             paths = *(s.checkpoints.directory for s in stores), reader.directory / BEST_DIRECTORY
             self._stores = [CheckpointStore(path, is_read_only=True) for path in paths]
         self._remote: _RemoteHolders | None = None
+        self._remote_lock, self._connections = threading.Lock(), _ConnectionPool()
         self._has_waited = False
 
     def read_states(self) -> Iterator[bytes]:
         """Yield every chunk's verified state in chunk order."""
-        for start in range(0, len(self._keys), WINDOW_CHUNK_COUNT):
-            window = self._keys[start : start + WINDOW_CHUNK_COUNT]
-            states, deadline_s = self._read_window(window), time.monotonic() + RECOVERY_TIMEOUT_S
+        with closing(self._connections), OrderedPool(WINDOW_COUNT) as pool:
+            yield from self._read_windows(pool)
+
+    def _read_windows(self, pool: OrderedPool) -> Iterator[bytes]:
+        starts = range(0, len(self._keys), WINDOW_CHUNK_COUNT)
+        windows = [self._keys[start : start + WINDOW_CHUNK_COUNT] for start in starts]
+        for window, states in zip(windows, pool.map_items(self._read_window, windows), strict=True):
+            if self._has_waited and (missing := [key for key in window if key not in states]):
+                self._remote = None  # this window may have been read before the recovery ended
+                states |= self._read_window(missing)
+            deadline_s = time.monotonic() + RECOVERY_TIMEOUT_S
             while missing := [key for key in window if key not in states]:
                 if not self._wait_for_recovery(missing, deadline_s):
                     break
@@ -103,14 +119,50 @@ class ChunkReader:
         return states
 
     def _fetch_remote(self, keys: list[ChunkKey]) -> dict[ChunkKey, bytes]:
-        if self._remote is None and (client := find_client(self._reader)):
-            self._remote = _RemoteHolders(client, self._step)
-        return self._remote.fetch_states(keys) if self._remote else {}
+        with self._remote_lock:
+            if (remote := self._remote) is None and (client := find_client(self._reader)):
+                self._remote = remote = _RemoteHolders(client, self._step, self._connections)
+        return remote.fetch_states(keys) if remote else {}
+
+
+class _ConnectionPool:
+    """Reuses connections: of many holders, each has only a chunk or two of a window."""
+
+    def __init__(self) -> None:
+        self._idle: dict[tuple[str, int], list[Connection]] = defaultdict(list)
+
+    def close(self) -> None:
+        for connections in self._idle.values():
+            while connections:
+                connections.pop().close()
+
+    def fetch_chunks(
+        self, address: tuple[str, int], tls: TlsContexts | None, request: DiskRequest
+    ) -> list[bytes | None]:
+        """Return the verified state, or None, of each chunk. Raises OSError. Thread-safe."""
+
+        def fetch_from(connection: Connection) -> list[bytes | None]:
+            try:
+                states = list(request_chunks(connection, request))
+            except BaseException:
+                connection.close()
+                raise
+            self._idle[address].append(connection)
+            return states
+
+        try:
+            return fetch_from(self._idle[address].pop())
+        except TimeoutError:
+            raise
+        except (IndexError, OSError):  # none is idle, or the holder has closed it
+            return fetch_from(open_request_connection(*address, tls, FETCH_TIMEOUT_S))
 
 
 class _RemoteHolders:
-    def __init__(self, client: CoordinatorClient, step: int) -> None:
-        self._client, self._step = client, step
+    """Thread-safe for distinct chunks."""
+
+    def __init__(self, client: CoordinatorClient, step: int, connections: _ConnectionPool) -> None:
+        self._client, self._step, self._connections = client, step, connections
         self._tls = load_tls_contexts(client.credentials)
         self._holders = self._read_listing().machines
         self._holders_by_chunk: dict[int, list[int]] = {}
@@ -162,7 +214,9 @@ class _RemoteHolders:
         holder, states = self._holders[holder_index], {}
         try:
             address = holder.host, holder.port
-            copies = fetch_disk_chunks(address, self._tls, self._step, keys, FETCH_TIMEOUT_S)
+            copies = self._connections.fetch_chunks(
+                address, self._tls, DiskRequest(self._step, keys)
+            )
             for key, state in zip(keys, copies, strict=True):
                 if state is not None:
                     states[key] = state

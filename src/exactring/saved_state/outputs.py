@@ -21,6 +21,7 @@ from exactring.errors import InputError
 from exactring.object_store import S3Path
 from exactring.object_store.exclusive_upload import DirectoryUpload, upload_output_file
 from exactring.saved_state.bundle import SUMMARY_NAME, Bundle
+from exactring.saved_state.bundle_writer import BundleWriter
 from exactring.system.files import (
     create_directory,
     replace_durably,
@@ -93,8 +94,8 @@ def check_bundle_directory(directory: Path) -> None:
 
 
 @contextmanager
-def write_bundle_directory(directory: Path) -> Iterator[Path]:
-    """Yield a temporary directory that becomes directory, which must be absent or empty.
+def write_bundle_directory(directory: Path) -> Iterator[BundleWriter]:
+    """Yield a writer whose files become directory, which must be absent or empty.
 
     An object store has no rename. There SUMMARY_NAME appears first, and CHECKSUMS_NAME, which
     readers need, last. So an interrupted upload can be told from other content, and is replaced.
@@ -104,20 +105,24 @@ def write_bundle_directory(directory: Path) -> Iterator[Path]:
         target = directory.resolve()
         if isinstance(target, S3Path):
             with tempfile.TemporaryDirectory(prefix="exactring-") as name:
-                yield Path(name)
                 names = SUMMARY_NAME, CHECKSUMS_NAME
-                DirectoryUpload(Path(name), target, *names, _UPLOADED_NAME).upload_files()
+                upload = DirectoryUpload(Path(name), target, *names, _UPLOADED_NAME)
+                try:
+                    yield BundleWriter(Path(name), upload)
+                    upload.upload_files()
+                finally:
+                    upload.abort_streams()
             return
         if needs_inner_staging(target):
             yield from _stage_inside(target)
             return
         with stage_directory(target) as staging:
-            yield staging
+            yield BundleWriter(staging)
             staging.rename(target)  # fails if target has gained content meanwhile
         sync_directory(target.parent)
 
 
-def _stage_inside(target: Path) -> Iterator[Path]:
+def _stage_inside(target: Path) -> Iterator[BundleWriter]:
     """The lock is on target itself, because a lock file would be an extra file of the bundle."""
     staging = target / INNER_STAGING_NAME
     with ExitStack() as stack:
@@ -128,7 +133,7 @@ def _stage_inside(target: Path) -> Iterator[Path]:
         shutil.rmtree(staging, ignore_errors=True)
         create_directory(staging)
         try:
-            yield staging
+            yield BundleWriter(staging)
         except BaseException:
             shutil.rmtree(staging, ignore_errors=True)
             raise

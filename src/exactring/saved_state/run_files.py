@@ -1,6 +1,6 @@
 """The blobs that a run's record names, from its coordinators, directories or backup."""
 
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import suppress
 from pathlib import Path
 
@@ -19,7 +19,13 @@ from exactring.datasets.stored_lineage import LINEAGE_NAME
 from exactring.errors import ExactringError, MismatchError
 from exactring.job.spec import Job, JobPaths
 from exactring.object_store import parse_path
-from exactring.storage.blob_store import Copy, read_parts, read_verified, write_verified
+from exactring.storage.blob_store import (
+    Copy,
+    consume_first_intact,
+    read_parts,
+    read_verified,
+    write_verified,
+)
 from exactring.storage.commit_record import EMPTY_HASH, CommitRecord
 from exactring.storage.stored_paths import decode_paths
 
@@ -55,17 +61,22 @@ class RunFiles:
         return content
 
     def copy_package(self, directory: Path) -> None:
-        files = self.read_package().files | {PACKAGE_NAME: self._require_package_hash()}
-        self._copy_files(files, directory)
+        self._copy_files(self._list_package_files(), directory)
 
     def copy_bitmaps(self, job: Job, directory: Path) -> None:
-        self._copy_files(
-            {get_bitmap_name(item): item for item in job.list_bitmap_hashes()}, directory
-        )
+        self._copy_files(_list_bitmaps(job), directory)
 
-    def copy_exclusion_lists(self, directory: Path) -> None:
-        hashes = self._record.exclusion_hashes
-        self._copy_files({get_exclusion_list_name(item): item for item in hashes}, directory)
+    def list_bundle_files(self, job: Job) -> dict[str, str]:
+        """Return the name and hash of each file of a bundle's preprocessing directory."""
+        lists = {get_exclusion_list_name(item): item for item in self._record.exclusion_hashes}
+        return self._list_package_files() | lists | _list_bitmaps(job)
+
+    def stream_file(self, name: str, blob_hash: str, consume: Callable[[Copy], None]) -> None:
+        if not consume_first_intact(blob_hash, self._list_copies(name, blob_hash), consume):
+            raise _build_missing_error(f"{name}, file {blob_hash},")
+
+    def _list_package_files(self) -> dict[str, str]:
+        return self.read_package().files | {PACKAGE_NAME: self._require_package_hash()}
 
     def _copy_files(self, files: dict[str, str], directory: Path) -> None:
         for name, blob_hash in files.items():
@@ -89,6 +100,10 @@ class RunFiles:
                 yield encode_package(read_dataset_package(dataset))
             else:
                 yield from read_parts(dataset / name)
+
+
+def _list_bitmaps(job: Job) -> dict[str, str]:
+    return {get_bitmap_name(item): item for item in job.list_bitmap_hashes()}
 
 
 def _build_missing_error(subject: str) -> MismatchError:

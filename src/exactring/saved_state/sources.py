@@ -79,14 +79,18 @@ class BundleSource:
         return open_bitmaps(job, JobPaths(bitmap_directory=directory))
 
     def read_snapshot(self, consume: Callable[[Snapshot], Result]) -> Result:
-        entries = list(self.bundle.read_entries())[: self.step + 1]
-        layout = Layout(self.bundle.job)
-        if self.step == self.bundle.summary.step:
-            masters = read_bundle_masters(self.bundle, layout, entries[-1])
-        else:
-            masters = read_checkpoint_masters(self.bundle, layout, self.step)
-            masters = check_masters(layout, entries[-1], masters, "the checkpoint")
-        return consume(Snapshot(self.bundle.job, layout, entries, masters))
+        job = self.bundle.job
+
+        def read_files(bundle: Bundle) -> Result:
+            entries, layout = list(bundle.read_entries())[: self.step + 1], Layout(job)
+            if self.step == bundle.summary.step:
+                masters = read_bundle_masters(bundle, layout, entries[-1])
+            else:
+                masters = read_checkpoint_masters(bundle, layout, self.step)
+                masters = check_masters(layout, entries[-1], masters, "the checkpoint")
+            return consume(Snapshot(job, layout, entries, masters))
+
+        return self.bundle.download_once(read_files)
 
     def read_dataset_path(self, dataset_hash: str) -> str | None:
         return self.bundle.summary.dataset_path

@@ -1,9 +1,12 @@
 """Master weights in a checkpoint or a model file, and their tie to a ledger entry."""
 
-from collections.abc import Iterable, Iterator
+import itertools
+from collections.abc import Callable, Iterable, Iterator
+from typing import TypeVar
 
 import numpy as np
 
+from exactring.engines.parallel import OrderedPool
 from exactring.errors import InputError, MismatchError
 from exactring.job.arrays import Int32Array
 from exactring.job.layout import STATE_BYTES_PER_VALUE, Layout
@@ -13,6 +16,31 @@ from exactring.storage.checkpoints.chunk_file import encode_chunk_index
 from exactring.storage.checkpoints.manifest import hash_chunk_state, split_hashes
 from exactring.storage.checkpoints.model_file import MODEL_FILE_NAME, ModelFile
 from exactring.storage.ledger.entry import TENSOR_HASH_LENGTH, LedgerEntry
+
+Item = TypeVar("Item")
+Result = TypeVar("Result")
+
+_BATCH_CHUNK_COUNT = 16
+_CHUNK_THREAD_COUNT = 3  # together faster than the one thread that hashes the whole file
+
+
+def _map_in_batches(
+    function: Callable[[int, Item], Result], items: Iterable[Item]
+) -> Iterator[Result]:
+    """Yield function(index, item) in order, computed on other threads."""
+    indexed = enumerate(items)
+    batches = iter(lambda: list(itertools.islice(indexed, _BATCH_CHUNK_COUNT)), [])
+    with OrderedPool(_CHUNK_THREAD_COUNT) as pool:
+        for results in pool.map_items(lambda x: list(itertools.starmap(function, x)), batches):
+            yield from results
+
+
+def check_zero_moments(chunk_index: int, state: bytes) -> None:
+    """No replay ends at step 0, so nothing else would check the moments of that step."""
+    if np.frombuffer(state, np.uint8)[extract_master(state).nbytes :].any():
+        raise MismatchError(
+            f"chunk {chunk_index} of the checkpoint of step 0 has moments that are not zero"
+        )
 
 
 def extract_master(state: bytes) -> Int32Array:
@@ -24,11 +52,15 @@ def check_masters(
     layout: Layout, entry: LedgerEntry, masters: Iterable[Int32Array], source_name: str
 ) -> Iterator[Int32Array]:
     """Yield masters; after the last, raise MismatchError unless they have entry's weights hash."""
-    digests = bytearray()
-    for chunk_index, master in enumerate(masters):
+
+    def hash_master(chunk_index: int, master: Int32Array) -> tuple[Int32Array, bytes]:
         if master.size != layout.chunk_value_counts[chunk_index]:
             raise MismatchError(f"chunk {chunk_index} of {source_name} has {master.size} values")
-        digests += hash_master_chunk(master)
+        return master, hash_master_chunk(master)
+
+    digests = bytearray()
+    for master, chunk_digest in _map_in_batches(hash_master, masters):
+        digests += chunk_digest
         yield master
     digest = combine_digests(layout, np.frombuffer(digests, np.uint8))
     if digest.weights_hash != entry.weights_hash:
@@ -56,6 +88,10 @@ def read_bundle_masters(bundle: Bundle, layout: Layout, head: LedgerEntry) -> It
 
 
 def read_checkpoint_masters(bundle: Bundle, layout: Layout, step: int) -> Iterator[Int32Array]:
+    return map(extract_master, read_checkpoint_states(bundle, layout, step))
+
+
+def read_checkpoint_states(bundle: Bundle, layout: Layout, step: int) -> Iterator[bytes]:
     hashes = split_hashes(bundle.read_manifest(step))
     if len(hashes) != layout.chunk_count:
         raise MismatchError(
@@ -64,19 +100,16 @@ def read_checkpoint_masters(bundle: Bundle, layout: Layout, step: int) -> Iterat
     sizes = (layout.chunk_value_counts * STATE_BYTES_PER_VALUE).tolist()
     rows = list(zip(range(len(sizes)), sizes, hashes, strict=True))
     index = encode_chunk_index(rows)
-    with bundle.open_file(get_chunks_name(step), sum(sizes) + len(index)) as file:
-        for chunk_index, byte_count, state_hash in rows:
-            name, state = (
-                f"chunk {chunk_index} of the checkpoint of step {step}",
-                file.read(byte_count),
+
+    def check_state(chunk_index: int, state: bytes) -> bytes:
+        if (chunk_index, len(state), hash_chunk_state(state)) != rows[chunk_index]:
+            raise MismatchError(
+                f"chunk {chunk_index} of the checkpoint of step {step} is missing or altered"
             )
-            if (len(state), hash_chunk_state(state)) != (byte_count, state_hash):
-                raise MismatchError(f"{name} is missing or altered")
-            master = extract_master(state)
-            # No replay ends at step 0, so nothing else would check these moments.
-            if step == 0 and state[master.nbytes :].strip(b"\0"):
-                raise MismatchError(f"{name} has moments that are not zero")
-            yield master
+        return state
+
+    with bundle.open_file(get_chunks_name(step), sum(sizes) + len(index)) as file:
+        yield from _map_in_batches(check_state, map(file.read, sizes))
         if file.read(len(index)) != index:
             raise MismatchError(
                 f"the chunk index of the checkpoint of step {step} is missing or altered"

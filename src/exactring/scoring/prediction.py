@@ -14,20 +14,21 @@ from exactring.datasets.package import hash_package
 from exactring.engines.parallel import OrderedPool
 from exactring.errors import InputError
 from exactring.ingest.distributions.drift import DriftError
-from exactring.ingest.encode.new_rows import EncodedRows
+from exactring.ingest.encode.new_rows import EncodedRows, InputEncoder
 from exactring.ingest.options import Dialect, convert_to_builtin, normalize_name
 from exactring.ingest.sources.chunk import Column
 from exactring.ingest.sources.listing import Inputs, list_sources
 from exactring.job.spec import Job
-from exactring.saved_state.sources import Source
+from exactring.saved_state.sources import Snapshot, Source
 from exactring.scoring.attribution import NO_REASON, Explainer, select_reasons
 from exactring.scoring.baseline import build_baseline
 from exactring.scoring.comparison import ScoreStream
 from exactring.scoring.evaluation import Evaluator
 from exactring.scoring.metrics import Evaluation, Float64Array
-from exactring.scoring.saved_model import SavedModel, Scorer, load_model
+from exactring.scoring.saved_model import SavedModel, Scorer, quantize_snapshot
 from exactring.scoring.segments import SegmentColumns
 from exactring.scoring.training_files import are_training_files, is_known_partition
+from exactring.system.background import ThreadExecutor
 
 PROBABILITY_COLUMN = "probability"
 
@@ -53,12 +54,24 @@ class Model:
     def __init__(
         self, source: Source, thread_count: int | None = None, saved_model: SavedModel | None = None
     ) -> None:
-        self._saved = saved_model or load_model(source)
-        head, dataset_hash = self._saved.entries[-1], require_dataset_hash(self._saved.job)
-        self.step, self.weights_hash = head.step, head.weights_hash
         self._table_pool = OrderedPool()
-        with source.open_preprocessing(self._saved.job) as directory:
-            self._encoder = open_input_encoder(directory, dataset_hash, self._table_pool)
+
+        def open_encoder(job: Job) -> InputEncoder:
+            dataset_hash = require_dataset_hash(job)
+            with source.open_preprocessing(job) as directory:
+                return open_input_encoder(directory, dataset_hash, self._table_pool)
+
+        def load_snapshot(snapshot: Snapshot) -> tuple[SavedModel, InputEncoder]:
+            with ThreadExecutor(1, "vocabularies") as executor:
+                encoder = executor.submit(open_encoder, snapshot.job)
+                return quantize_snapshot(snapshot), encoder.result()
+
+        if saved_model is None:
+            self._saved, self._encoder = source.read_snapshot(load_snapshot)
+        else:
+            self._saved, self._encoder = saved_model, open_encoder(saved_model.job)
+        head = self._saved.entries[-1]
+        self.step, self.weights_hash = head.step, head.weights_hash
         package = source.read_package()
         self.package_hash, self._training_files = hash_package(package), package.training_files
         self.preprocessing = self._encoder.profile.preprocessing

@@ -266,11 +266,24 @@ def _write_first_intact(
     open_target: Callable[[], AbstractContextManager[BinaryIO]],
     max_bytes: int,
 ) -> bool:
+    def write_blocks(blocks: Copy) -> None:
+        with open_target() as file:
+            file.writelines(blocks)
+
+    return consume_first_intact(blob_hash, copies, write_blocks, max_bytes)
+
+
+def consume_first_intact(
+    blob_hash: str,
+    copies: Iterable[Copy],
+    consume: Callable[[Copy], None],
+    max_bytes: int = MAX_BLOB_BYTES,
+) -> bool:
+    """Call consume until a copy is intact. A damaged one raises an exception through consume."""
     read_error = None
     for copy in copies:
         try:
-            with open_target() as file:
-                file.writelines(_check_blocks(blob_hash, copy, max_bytes))
+            consume(_check_blocks(blob_hash, copy, max_bytes))
             return True
         except _UnusableCopyError as error:
             read_error = read_error or error.__cause__

@@ -20,7 +20,8 @@ def write_dataset(output, number, byte_count=1):
 
 
 def write_bundle(output, number):
-    with write_bundle_directory(output) as directory:
+    with write_bundle_directory(output) as writer:
+        directory = writer.directory
         names = "bundle.json", f"checkpoints/step-{number}/all.chunks", "job.json", "SHA256SUMS"
         return write_files(directory, names, bytes([number]))
 

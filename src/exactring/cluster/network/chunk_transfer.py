@@ -32,6 +32,8 @@ class DeltaRequest(msgspec.Struct, frozen=True, tag=True):
 
 
 class DiskRequest(msgspec.Struct, frozen=True, tag=True):
+    """Further such requests may follow on the connection."""
+
     step: Natural
     chunks: list[tuple[Natural, bytes]]  # chunk index, state hash
 

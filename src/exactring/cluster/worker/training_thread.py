@@ -11,6 +11,7 @@ from exactring.cluster.network.chunk_transfer import (
     BlobRequest,
     DatasetRequest,
     DeltaRequest,
+    DiskRequest,
     HistoryRequest,
     JobEndRequest,
     MemoryRequest,
@@ -207,5 +208,7 @@ class TrainingThread:
         elif isinstance(request, DeltaRequest):
             serve_deltas(connection, request, self._retained_state, resources.failure_timeout_s)
         else:
-            states = resources.history.checkpoints.read_chunks(request.step, request.chunks)
-            send_chunks(connection, resources.watchdog.watch_items(states))
+            while isinstance(request, DiskRequest):  # until the peer closes the connection
+                states = resources.history.checkpoints.read_chunks(request.step, request.chunks)
+                send_chunks(connection, resources.watchdog.watch_items(states))
+                request = receive_request(connection)

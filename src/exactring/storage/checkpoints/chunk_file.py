@@ -3,7 +3,7 @@
 import hashlib
 import os
 import struct
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import NamedTuple
 
@@ -34,16 +34,22 @@ class ChunkLocation(NamedTuple):
 
 
 def write_chunk_file(path: Path, chunks: Iterable[ChunkState]) -> None:
-    rows = []
     with replace_durably(path) as file:
         synced_offset = 0
-        for chunk in chunks:
-            failpoints.hit("save.write_chunk")
-            rows.append((chunk.chunk_index, file.write(chunk.content), chunk.state_hash))
+        for content in encode_chunk_file(chunks):
+            file.write(content)
             if file.tell() - synced_offset >= _SYNC_INTERVAL_BYTES:
                 sync_file(file)
                 synced_offset = file.tell()
-        file.write(encode_chunk_index(rows))
+
+
+def encode_chunk_file(chunks: Iterable[ChunkState]) -> Iterator[bytes | memoryview]:
+    rows = []
+    for chunk in chunks:
+        failpoints.hit("save.write_chunk")
+        rows.append((chunk.chunk_index, memoryview(chunk.content).nbytes, chunk.state_hash))
+        yield chunk.content
+    yield encode_chunk_index(rows)
 
 
 def encode_chunk_index(rows: list[tuple[int, int, bytes]]) -> bytes:

@@ -26,12 +26,19 @@ _MASTER_TYPE = np.dtype("<i4")
 
 def write_model_file(directory: Path, layout: Layout, masters: Iterable[Int32Array]) -> None:
     """Write the master weights of all chunks, given in chunk order."""
-    tiles = zip(layout.chunks, masters, strict=True)
     with replace_durably(directory / MODEL_FILE_NAME) as file:
-        file.write(_encode_header(layout))
-        for _, band in itertools.groupby(tiles, lambda t: (t[0].tensor_index, t[0].row_start)):
-            rows = np.hstack([master.reshape(chunk.row_count, -1) for chunk, master in band])
-            file.write(rows.astype(_MASTER_TYPE, copy=False).data)
+        file.writelines(encode_model_file(layout, masters))
+
+
+def encode_model_file(
+    layout: Layout, masters: Iterable[Int32Array]
+) -> Iterator[bytes | memoryview]:
+    yield _encode_header(layout)
+    tiles = zip(layout.chunks, masters, strict=True)
+    for _, band in itertools.groupby(tiles, lambda t: (t[0].tensor_index, t[0].row_start)):
+        parts = [master.reshape(chunk.row_count, -1) for chunk, master in band]
+        rows = parts[0] if len(parts) == 1 else np.hstack(parts)
+        yield np.ascontiguousarray(rows, _MASTER_TYPE).reshape(-1).view(np.uint8).data
 
 
 class ModelFile:
