@@ -87,7 +87,11 @@ def test_erased_keys_score_as_unknown_and_a_new_key_has_its_own_row(weeks):
 def test_next_job_keeps_the_settings_and_epochs_and_lowers_the_rates_once(weeks, tmp_path):
     old, new = (load_job_or_bundle(week / "bundle")[0] for week in weeks)
     rates = {"learning_rate": Decimal("0.005"), "embedding_learning_rate": Decimal("0.125")}
-    assert new.optimizer == replace(old.optimizer, **rates)
+    for prefix, rate in ("input", "0.005"), ("hidden", "0.005"), ("level", "0.01"):
+        rates[f"{prefix}_learning_rate"] = Decimal(rate)
+    new_keys = {"algorithm": "adamw", "beta1": Decimal("0.875"), "forward_sampling": False}
+    assert (old.numerics_version, new.numerics_version) == (2, 3)
+    assert new.optimizer == replace(old.optimizer, **rates, **new_keys)
     assert (new.global_batch_size, new.steps) == (128, 58)
     api.init(weeks[1] / "dataset", tmp_path / "job.toml", warm_start=weeks[1] / "bundle")
     assert load_job_or_bundle(tmp_path / "job.toml")[0].optimizer == new.optimizer

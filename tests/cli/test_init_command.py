@@ -25,7 +25,8 @@ def test_the_file_spells_out_every_setting_and_has_the_reported_hash(tmp_path):
     job, paths = load_job(path)
     assert (hash_job(job), paths.dataset, result.trial_count) == (result.job_hash, dataset, 0)
     table = tomllib.loads(path.read_text())
-    assert set(table["optimizer"]) == set(OptimizerSection.__struct_fields__)
+    omitted_keys = set(OptimizerSection.__struct_fields__) ^ set(table["optimizer"])
+    assert omitted_keys == {"pilot", "sampling_threshold"}  # a small job samples nothing
     omitted_keys = set(ModelSection.__struct_fields__) - set(table["model"])
     assert omitted_keys == {"embedding_sizes", "warm_start"}
 
@@ -57,8 +58,32 @@ def test_trials_depend_on_neither_the_cores_nor_excluded_rows(tmp_path, monkeypa
 def test_the_unedited_job_learns_a_peak_and_a_key(tmp_path):
     api.prepare(build_loans(3000), tmp_path / "dataset", label="default")
     api.init(tmp_path / "dataset", tmp_path / "job.toml", trials=2)
-    assert api.train(tmp_path / "job.toml", tmp_path / "run").numerics_version == 2
+    assert api.train(tmp_path / "job.toml", tmp_path / "run").numerics_version == 3
     assert api.evaluate(tmp_path / "run", build_loans(5000, seed=1)).auc > 0.82
+
+
+@pytest.mark.parametrize(
+    ("record_count", "positive_share", "algorithm", "has_pilot"),
+    [
+        (10**4, 0.03, "adamw", False),
+        (10**6, 0.03, "adamw", False),
+        (10**9, 0.4, "muon", False),
+        (10**9, 0.03, "muon", True),
+    ],
+)
+def test_muon_and_forward_sampling_are_on_only_where_they_pay(
+    record_count, positive_share, algorithm, has_pilot
+):
+    data = DataSummary(
+        dataset_hash="",
+        record_count=record_count,
+        positive_count=int(positive_share * record_count),
+        numeric_column_count=40,
+        categorical_names=("key",),
+        categorical_cardinalities=(1000,),
+    )
+    optimizer = build_job(choose_settings(data), data).optimizer
+    assert (optimizer.algorithm, optimizer.forward_sampling) == (algorithm, has_pilot)
 
 
 @pytest.mark.parametrize("record_count", [2, 499_999, 500_000, 2 * 10**9, 10**12])

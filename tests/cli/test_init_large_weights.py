@@ -7,12 +7,7 @@ import pyarrow as pa
 import pytest
 
 from exactring import api
-from exactring.errors import InputError
 from tests.support.bundles import train_and_export
-
-UNCHECKED_JOB = pytest.mark.xfail(
-    strict=True, reason="init trains no job with --trials 0 or over 1 GiB of records"
-)
 
 
 @pytest.mark.slow
@@ -21,8 +16,8 @@ UNCHECKED_JOB = pytest.mark.xfail(
     [
         (64, 1, 2**30),
         (50, 2, 2**30),
-        pytest.param(64, 0, 2**30, marks=UNCHECKED_JOB),
-        pytest.param(64, None, 1000, marks=UNCHECKED_JOB),
+        (64, 0, 2**30),
+        (64, None, 1000),
     ],
 )
 def test_job_does_not_overflow(tmp_path, monkeypatch, weight, trial_count, max_bytes):
@@ -54,7 +49,7 @@ def build_week(seed, negative_weight):
 
 
 @pytest.mark.slow
-def test_warm_start_that_overflows_is_refused_with_a_remedy(tmp_path):
+def test_warm_start_with_larger_weights_does_not_overflow(tmp_path):
     options = api.PrepareOptions(label="default", weight="weight")
     api.prepare(build_week(1, 1), tmp_path / "dataset", label=options)
     api.init(tmp_path / "dataset", tmp_path / "job.toml", trials=0)
@@ -66,11 +61,9 @@ def test_warm_start_that_overflows_is_refused_with_a_remedy(tmp_path):
         api.init(tmp_path / name / "dataset", tmp_path / name / "job.toml", warm_start=bundle)
         return tmp_path / name / "job.toml"
 
-    with pytest.raises(InputError, match="lower --weight-scale"):
-        write_next_job("unscaled", None)
-    assert not (tmp_path / "unscaled/job.toml").exists()
-    next_bundle = train_and_export(write_next_job("scaled", 0.125), tmp_path / "scaled").bundle
-    assert api.evaluate(next_bundle, build_week(2, 64)).auc > 0.9
+    for name, scale in ("unscaled", None), ("scaled", 0.125):
+        next_bundle = train_and_export(write_next_job(name, scale), tmp_path / name).bundle
+        assert api.evaluate(next_bundle, build_week(2, 64)).auc > 0.9
 
 
 @pytest.mark.parametrize(("trial_count", "max_bytes"), [(0, 2**30), (None, 1000)])
@@ -81,6 +74,6 @@ def test_zero_trials_or_a_large_dataset_read_no_record(
     api.prepare(build_week(1, 10), tmp_path / "dataset", label=options)
     monkeypatch.setattr("exactring.tuning.job_writer._MAX_TRIAL_BYTES", max_bytes)
     monkeypatch.setattr(
-        "exactring.tuning.overflow_check.open_source", lambda *_: pytest.fail("records were opened")
+        "exactring.tuning.job_writer.open_source", lambda *_: pytest.fail("records were opened")
     )
     assert api.init(tmp_path / "dataset", tmp_path / "job.toml", trials=trial_count).steps > 0

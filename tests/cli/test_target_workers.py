@@ -1,5 +1,6 @@
 """The large-batch rule of `init` and `plan`."""
 
+import json
 import random
 from decimal import Decimal
 
@@ -19,29 +20,34 @@ from tests.support.commands import run_command, run_json_command
 from tests.support.jobs import build_job
 
 WEEKLY_JOB = """
-numerics_version = 2
 data.synthetic.record_count = 2_000_000_000
 model.hidden_sizes = [2048, 2048, 2048, 512]
 """
-WEEKLY_STEPS = "steps = 40_000\nglobal_batch_size = 65_536\n"
+WEEKLY_STEPS = "numerics_version = 2\nsteps = 40_000\nglobal_batch_size = 65_536\n"
 
 
 def test_the_advised_keys_give_the_scaled_job_which_needs_no_further_change(tmp_path):
     (path := tmp_path / "job.toml").write_text(WEEKLY_JOB + WEEKLY_STEPS)
     job, _ = load_job(path)
     keys = run_json_command("plan", path, "--target-workers", 512)["advised_keys"]
-    assert keys == {
-        "steps": 2500,
-        "global_batch_size": 1_048_576,
+    expected = {
+        "numerics_version": 3,
+        "steps": 1250,
+        "global_batch_size": 2_097_152,
         "data.block_size": 16,
+        "optimizer.algorithm": "muon",
+        "optimizer.forward_sampling": True,
         "optimizer.learning_rate": 0.001,
-        "optimizer.input_learning_rate": 0.008,
-        "optimizer.embedding_learning_rate": 0.016,
-        "optimizer.weight_decay": 0.0312,
-        "optimizer.warmup_steps": 250,
+        "optimizer.hidden_learning_rate": 0.008,
+        "optimizer.embedding_learning_rate": 0.019,
+        "optimizer.weight_decay": 0.125,
+        "optimizer.warmup_steps": 125,
     }
-    assert [scale_job(job, count).steps for count in (8, 10, 16)] == [40_000, 40_000, 2500]
-    path.write_text(WEEKLY_JOB + "".join(f"{name} = {value}\n" for name, value in keys.items()))
+    assert {name: keys[name] for name in expected} == expected
+    assert [scale_job(job, count).steps for count in (8, 10, 16)] == [40_000, 40_000, 1250]
+    path.write_text(
+        WEEKLY_JOB + "".join(f"{name} = {json.dumps(value)}\n" for name, value in keys.items())
+    )
     assert hash_job(load_job(path)[0]) == hash_job(scale_job(job, 512))
     assert "keep the batch" in run_command("plan", path, "--target-workers", 512).stdout
 
@@ -81,7 +87,7 @@ def test_init_writes_the_scaled_job(tmp_path, monkeypatch):
         api.init(dataset, tmp_path / f"{count}.toml", trials=0, target_workers=count)
         for count in (1, 512)
     )
-    assert (scaled.steps, scaled.global_batch_size) == (2544, 12 * plain.global_batch_size)
+    assert (scaled.steps, scaled.global_batch_size) == (1272, 24 * plain.global_batch_size)
     job = load_job(tmp_path / "512.toml")[0]
     assert hash_job(job) == scaled.job_hash
     assert job.optimizer.input_learning_rate > job.optimizer.learning_rate

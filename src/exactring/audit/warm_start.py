@@ -26,6 +26,7 @@ from exactring.job.arrays import Int32Array, Int64Array
 from exactring.job.column_selection import list_selected_names
 from exactring.job.constraints import describe_constraints
 from exactring.job.layout import Layout
+from exactring.job.numerics import get_numerics
 from exactring.job.spec import Job, JobPaths, RowMap, WarmStart
 from exactring.numerics.weights_hash import combine_digests, hash_master_chunk
 from exactring.saved_state.bundle import PREPROCESSING_NAME, Bundle
@@ -123,8 +124,14 @@ def _describe_inputs(job: Job, dataset: Path | None) -> dict[str, object]:
     }
 
 
+def can_warm_start(parent_version: int, version: int) -> bool:
+    """Return whether a model of the numerics parent_version predicts the same in version."""
+    old, new = (get_numerics(item).objective.has_level_tables for item in (parent_version, version))
+    return old == new and parent_version <= version
+
+
 def _check_model(bundle: Bundle, job: Job) -> None:
-    if job.numerics_version != bundle.job.numerics_version:
+    if not can_warm_start(bundle.job.numerics_version, job.numerics_version):
         raise InputError(
             f"model.warm_start: numerics_version is {job.numerics_version}, but "
             f"{bundle.directory} has {bundle.job.numerics_version}"

@@ -1,5 +1,6 @@
 """The command that validates a job and estimates its cost without training."""
 
+import json
 from typing import TYPE_CHECKING, Annotated
 
 import msgspec
@@ -137,7 +138,7 @@ def _advise_batch(job: "Job", worker_count: int, as_json: bool) -> dict[str, obj
             f"on {worker_count} workers, {factor} times the batch is faster at similar quality; "
             "the advised keys make it another job, so compare the two models once"
         )
-    lines = [f"{name} = {value}" for name, value in keys.items()]
+    lines = [f"{name} = {json.dumps(value)}" for name, value in keys.items()]
     return {"advice": advice, "advised_keys": keys if as_json else lines}
 
 

@@ -28,7 +28,7 @@ class RateFactors(NamedTuple):
     level: int
 
 
-RATE_FACTORS = {"muon": RateFactors(16, 16, 16), "adamw": RateFactors(1, 1, 2)}
+RATE_FACTORS = {"muon": RateFactors(16, 8, 16), "adamw": RateFactors(1, 1, 2)}
 
 
 def choose_algorithm(batch_size: int) -> Algorithm:

@@ -353,7 +353,9 @@ def _resolve_algorithm(
         name = f"{prefix}_learning_rate"
         if (rate := getattr(section, name)) is None:
             rate = derive_rate(spec.learning_rate, factor)
-        rates[name] = _check_rate(f"optimizer.{name}", rate, spec.weight_decay)
+        # The decay of level tables follows learning_rate, so it does not limit their own rate.
+        decay = Decimal(0) if prefix == "level" else spec.weight_decay
+        rates[name] = _check_rate(f"optimizer.{name}", rate, decay)
     return msgspec.structs.replace(spec, algorithm=algorithm, beta1=beta1.normalize(), **rates)
 
 

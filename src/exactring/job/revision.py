@@ -9,7 +9,7 @@ from exactring.job.spec import MAX_INDEX, Job
 
 def list_changed_settings(stored: Job, edited: Job) -> list[str]:
     """Describe each setting, other than exclusions, that differs between the two jobs."""
-    old, new = (_flatten_settings(msgspec.to_builtins(job)) for job in (stored, edited))
+    old, new = (flatten_settings(msgspec.to_builtins(job)) for job in (stored, edited))
     return [
         f"{name} changed from {old.get(name)} to {new.get(name)}"
         for name in sorted(old.keys() | new.keys())
@@ -42,11 +42,11 @@ def describe_refusal(problem: str) -> str:
     return f"the job differs from that of the run: {problem}"
 
 
-def _flatten_settings(table: dict[str, Any], prefix: str = "") -> dict[str, Any]:
+def flatten_settings(table: dict[str, Any], prefix: str = "") -> dict[str, Any]:
     flat: dict[str, Any] = {}
     for key, value in table.items():
         if isinstance(value, dict):
-            flat |= _flatten_settings(value, f"{prefix}{key}.")
+            flat |= flatten_settings(value, f"{prefix}{key}.")
         else:
             flat[prefix + key] = value
     return flat

@@ -20,13 +20,13 @@ from exactring.job.arrays import Batch
 from exactring.job.column_selection import list_selected_names
 from exactring.job.constraints import describe_constraints, resolve_constraints
 from exactring.job.hashes import hash_job
+from exactring.job.job_file import describe_job_file
 from exactring.job.layout import Layout
 from exactring.job.spec import Constraint, Direction, Job, JobPaths
 from exactring.numerics.sampling.excluded_records import collect_excluded_records
 from exactring.object_store import S3Path
 from exactring.saved_state.outputs import write_output_file
 from exactring.tuning.large_batch import choose_batch_factor, scale_job
-from exactring.tuning.overflow_check import find_rate_divisor, has_large_weights
 from exactring.tuning.search import MAX_UNSELECTED_COLUMN_COUNT, LocalSearch
 from exactring.tuning.settings import LARGE_RECORD_COUNT, Settings, build_job, choose_settings
 from exactring.tuning.trials import FOLD_COUNT, CrossValidation, Score
@@ -80,18 +80,12 @@ def write_job_file(
         if report_trial is not None:
             report_trial(len(scores), score)
 
-    requested_count, trial_count = trial_count, _choose_trial_count(job, trial_count)
-    if may_overflow := needs_overflow_check(job, JobPaths(dataset), requested_count):
-        settings, job = _avoid_overflow(settings, job, dataset, 1)
-    start_job = job
-    if trial_count:
+    if trial_count := _choose_trial_count(job, trial_count):
         validation = CrossValidation(data, _read_included_records(job, dataset))
         search = LocalSearch(validation, trial_count, record_trial)
         settings = search.find_settings(settings, data)
         if scores:
             settings, job = _confirm_settings(settings, scores, validation, dataset)
-    if may_overflow and scale_job(job, target_worker_count) != start_job:
-        settings, job = _avoid_overflow(settings, job, dataset, target_worker_count)
     job, score = scale_job(job, target_worker_count), scores.get(settings)
     score = score if score and math.isfinite(score.log_loss) else None
     with write_output_file(output_path, is_exclusive=True) as file:
@@ -105,28 +99,6 @@ def write_job_file(
         validation_log_loss=score.log_loss if score else None,
         validation_auc=score.auc if score else None,
     )
-
-
-def needs_overflow_check(job: Job, paths: JobPaths, trial_count: int | None) -> bool:
-    """Return false for a job that is too large to train here. --trials 0 reads no record."""
-    is_readable = trial_count != 0 and _count_record_bytes(job) <= _MAX_TRIAL_BYTES
-    return is_readable and has_large_weights(job, paths)
-
-
-def _avoid_overflow(
-    settings: Settings, job: Job, dataset: Path, worker_count: int
-) -> tuple[Settings, Job]:
-    """Halve the learning rate until job, scaled to worker_count, trains to its last step."""
-    columns = {item.column: item.index for item in job.model.columns or ()}
-
-    def divide_rate(divisor: int) -> tuple[Settings, Job]:
-        divided = settings._replace(learning_rate=settings.learning_rate / divisor)
-        return divided, build_job(divided, job.data, columns)
-
-    def build_scaled_job(divisor: int) -> tuple[Job, JobPaths]:
-        return scale_job(divide_rate(divisor)[1], worker_count), JobPaths(dataset)
-
-    return divide_rate(find_rate_divisor(build_scaled_job))
 
 
 def _count_record_bytes(job: Job) -> int:
@@ -226,7 +198,11 @@ def format_relative_path(directory: Path, output_path: Path) -> str:
 
 
 def _format_job(job: Job, settings: Settings, dataset: str) -> str:
-    model, optimizer = job.model, job.optimizer
+    model, optimizer_keys = job.model, describe_job_file(job)["optimizer"]
+    optimizer_lines = "".join(
+        f"{name} = {format_toml_value(optimizer_keys[name])}\n"
+        for name in sorted(optimizer_keys, key=lambda name: not name.endswith("learning_rate"))
+    )
     epoch_count = job.steps * job.global_batch_size / job.data.included_count
     return f"""\
 # Written by `exactring init` for {job.data.included_count:,} records: {epoch_count:.1f} epochs.
@@ -250,12 +226,4 @@ monotonic = {format_toml_value(describe_constraints(settings.monotonic))}
 columns = {format_toml_value(list_selected_names(job))}
 
 [optimizer]
-learning_rate = {optimizer.learning_rate:f}
-input_learning_rate = {optimizer.input_learning_rate or optimizer.learning_rate:f}
-embedding_learning_rate = {optimizer.embedding_learning_rate:f}
-weight_decay = {optimizer.weight_decay:f}
-input_epsilon = {optimizer.input_epsilon:f}
-warmup_steps = {optimizer.warmup_steps}
-decay = "{optimizer.decay}"
-backward_sampling = {json.dumps(optimizer.backward_sampling)}
-"""
+{optimizer_lines}"""

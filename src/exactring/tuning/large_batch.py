@@ -1,33 +1,34 @@
 """The batch and the rates with which a job reaches the same quality soonest on many workers.
 
 A step between machines takes about 0.1 s however small it is, so many workers pay off only with
-fewer and larger steps. journal/large-batch.md has the trials behind each constant.
+fewer and larger steps. journal/large-batch.md and journal/muon.md have the trials.
 """
 
 from decimal import Decimal
+from typing import Any
 
-from msgspec import UNSET
 from msgspec.structs import replace
 
 from exactring.cluster.launch.local_cluster import MAX_WORKER_COUNT
 from exactring.cluster.run_checks import check_range
 from exactring.cluster.sizing import RING_STEP_FLOOR_S, estimate_step_ns
 from exactring.errors import InputError
-from exactring.job.job_file import MAX_DECIMAL_PLACES
+from exactring.job.job_file import MAX_DECIMAL_PLACES, describe_job_file
 from exactring.job.numerics import get_numerics
+from exactring.job.revision import flatten_settings
 from exactring.job.spec import Job
 from exactring.system.decimal_contexts import build_context
+from exactring.tuning.upgrade import upgrade_job
 
 MAX_BATCH_SIZE = 2_097_152
-MIN_STEP_COUNT = 2500
-MAX_BATCH_FACTOR = 16
+MIN_STEP_COUNT = 1250
+MAX_BATCH_FACTOR = 32
 
 _MAX_ONE_MACHINE_WORKER_COUNT = 8  # their steps have no such floor
 _MIN_SPEEDUP = 1.2  # less is not worth another job
-# Each rate grows by the batch factor to this power. A higher rate above the first layer turns
-# units off, because their inputs are never negative.
-_RATE_EXPONENT, _INPUT_RATE_EXPONENT = Decimal("0.25"), Decimal("1")
-_DECAY_EXPONENT = Decimal("-0.5")  # the first layer's decay grows with its rate
+# A rate grows by the batch factor to this power.
+_RATE_EXPONENT, _EMBEDDING_RATE_EXPONENT = Decimal("0.5"), Decimal("0.25")
+_DENSE_RATE_NAMES = [f"{prefix}learning_rate" for prefix in ("", "input_", "hidden_", "level_")]
 _MAX_RATE = Decimal("0.0625")  # a job with a higher one keeps it
 _WARMUP_DIVISOR = 10
 
@@ -47,48 +48,47 @@ def choose_batch_factor(job: Job, worker_count: int) -> int:
 
 
 def scale_job(job: Job, worker_count: int) -> Job:
-    """Return the job with as many samples, in the steps that suit worker_count workers."""
+    """Return the job with as many samples, in the steps that suit worker_count workers.
+
+    Larger steps come with version 3 and Muon, whose cost is small beside a step between machines.
+    """
     if (factor := choose_batch_factor(job, worker_count)) == 1:
         return job
     if not get_numerics(job.numerics_version).optimizer.has_tensor_rates:
         raise InputError(
-            f"--target-workers {worker_count} needs numerics_version = 2: version 1 has no "
-            "optimizer.input_learning_rate, without which a larger batch loses quality"
+            f"--target-workers {worker_count} needs numerics_version = 2 or 3: it writes "
+            "version 3, which does not have the model of version 1"
         )
     optimizer, steps = job.optimizer, -(-job.steps // factor)
-    input_rate = optimizer.input_learning_rate or optimizer.learning_rate
-    rate = _scale_rate(optimizer.learning_rate, factor, _RATE_EXPONENT)
-    input_rate = _scale_rate(input_rate, factor, _INPUT_RATE_EXPONENT)
-    embedding_rate = optimizer.embedding_learning_rate
-    optimizer = replace(
-        optimizer,
-        learning_rate=rate,
-        embedding_learning_rate=embedding_rate
-        and _scale_rate(embedding_rate, factor, _RATE_EXPONENT),
-        input_learning_rate=UNSET if input_rate == rate else input_rate,
-        weight_decay=_multiply_by_power(optimizer.weight_decay, factor, _DECAY_EXPONENT),
+    keys: dict[str, Any] = dict.fromkeys([*_DENSE_RATE_NAMES, "beta1"])  # AdamW's do not transfer
+    if optimizer.algorithm == "muon":
+        keys = {
+            name: _scale_rate(getattr(optimizer, name), factor, _RATE_EXPONENT)
+            for name in _DENSE_RATE_NAMES
+        }
+    if pilot := describe_job_file(job)["optimizer"].get("pilot"):
+        rate = _scale_rate(pilot["learning_rate"], factor, _RATE_EXPONENT)
+        keys["pilot"] = pilot | {"learning_rate": rate}
+    assert optimizer.embedding_learning_rate
+    return upgrade_job(
+        replace(job, steps=steps, global_batch_size=factor * job.global_batch_size),
+        algorithm="muon",
+        embedding_learning_rate=_scale_rate(
+            optimizer.embedding_learning_rate, factor, _EMBEDDING_RATE_EXPONENT
+        ),
         warmup_steps=max(-(-optimizer.warmup_steps // factor), steps // _WARMUP_DIVISOR),
+        **keys,
     )
-    batch_size = factor * job.global_batch_size
-    return replace(job, steps=steps, global_batch_size=batch_size, optimizer=optimizer)
 
 
-def list_scaled_keys(job: Job, worker_count: int) -> dict[str, int | float]:
+def list_scaled_keys(job: Job, worker_count: int) -> dict[str, object]:
     """Return the job file's keys for worker_count, also those whose defaults follow the batch."""
-    scaled = scale_job(job, worker_count)
-    optimizer = scaled.optimizer
-    rates = {
-        "learning_rate": optimizer.learning_rate,
-        "input_learning_rate": optimizer.input_learning_rate,
-        "embedding_learning_rate": optimizer.embedding_learning_rate,
-    }
+    keys = flatten_settings(describe_job_file(scale_job(job, worker_count)))
+    prefixes = "numerics_version", "steps", "global_batch_size", "data.block_size", "optimizer."
     return {
-        "steps": scaled.steps,
-        "global_batch_size": scaled.global_batch_size,
-        "data.block_size": scaled.block_size,
-        **{f"optimizer.{name}": float(rate) for name, rate in rates.items() if rate},
-        "optimizer.weight_decay": float(optimizer.weight_decay),
-        "optimizer.warmup_steps": optimizer.warmup_steps,
+        name: float(value) if isinstance(value, Decimal) else value
+        for name, value in keys.items()
+        if name.startswith(prefixes)
     }
 
 

@@ -11,6 +11,7 @@ from typing import Any
 from msgspec.structs import replace
 
 from exactring.audit.run_settings import load_job_or_bundle
+from exactring.audit.warm_start import can_warm_start
 from exactring.datasets.manifest import read_data_summary
 from exactring.errors import InputError
 from exactring.job.constraints import describe_constraints
@@ -22,7 +23,7 @@ from exactring.job.job_file import (
     describe_job_file,
 )
 from exactring.job.layout import Layout
-from exactring.job.spec import Job, JobPaths
+from exactring.job.spec import Job
 from exactring.saved_state.bundle import Bundle
 from exactring.saved_state.outputs import write_output_file
 from exactring.tuning.job_writer import (
@@ -30,11 +31,10 @@ from exactring.tuning.job_writer import (
     check_output_path,
     format_relative_path,
     format_toml_value,
-    needs_overflow_check,
     read_constraints,
 )
 from exactring.tuning.large_batch import scale_job
-from exactring.tuning.overflow_check import find_rate_divisor
+from exactring.tuning.upgrade import upgrade_job
 
 _RATE_DIVISOR = 4
 
@@ -62,10 +62,7 @@ def write_next_job_file(
         table["model"]["monotonic"] = describe_constraints(constraints)  # must be the bundle's
     table["data"]["path"] = str(dataset.resolve())
     table["model"]["warm_start"] = str(bundle_directory.resolve())
-    job, paths = _load_table(table)
-    if needs_overflow_check(job, paths, trial_count):
-        divisor = find_rate_divisor(lambda value: _load_table(_divide_rates(table, value)))
-        job, _ = _load_table(table := _divide_rates(table, divisor))
+    job = _load_table(table)
     table["data"]["path"] = format_relative_path(dataset, output_path)
     table["model"]["warm_start"] = format_relative_path(bundle_directory, output_path)
     count = job.data.included_count
@@ -91,10 +88,13 @@ def _choose_table(parent: Job, record_count: int, worker_count: int) -> dict[str
     steps = math.ceil(
         parent.steps * Fraction(record_count, parent.get_training_counts().record_count)
     )
-    table = describe_job_file(scale_job(replace(parent, steps=min(steps, MAX_STEPS)), worker_count))
+    job = scale_job(replace(parent, steps=min(steps, MAX_STEPS)), worker_count)
+    table = describe_job_file(upgrade_job(job) if can_warm_start(job.numerics_version, 3) else job)
     del table["data"]["synthetic"]
-    # The rates of a parent with a warm start are already divided.
-    return _divide_rates(table, _RATE_DIVISOR if parent.model.warm_start_hash is None else 1)
+    # The rates of a parent with a warm start are already divided, unless Muon's have replaced them.
+    has_new_rates = job.optimizer.algorithm == "muon" != parent.optimizer.algorithm
+    is_divided = parent.model.warm_start_hash is not None and not has_new_rates
+    return _divide_rates(table, 1 if is_divided else _RATE_DIVISOR)
 
 
 def _divide_rates(table: dict[str, Any], divisor: int) -> dict[str, Any]:
@@ -107,11 +107,11 @@ def _divide_rates(table: dict[str, Any], divisor: int) -> dict[str, Any]:
     return table | {"optimizer": optimizer}
 
 
-def _load_table(table: dict[str, Any]) -> tuple[Job, JobPaths]:
+def _load_table(table: dict[str, Any]) -> Job:
     """Raise InputError for a job file that `train` would refuse."""
     with tempfile.TemporaryDirectory(prefix="exactring-") as name:
         (draft_path := Path(name) / "job.toml").write_text("".join(_format_table(table)), "utf-8")
-        return load_job_or_bundle(draft_path)
+        return load_job_or_bundle(draft_path)[0]
 
 
 def _format_table(table: dict[str, Any]) -> Iterator[str]:

@@ -7,7 +7,13 @@ from fractions import Fraction
 from typing import NamedTuple
 
 from exactring.job.constraints import describe_constraints, index_constraints
-from exactring.job.default_rates import choose_embedding_rate
+from exactring.job.default_rates import (
+    RATE_FACTORS,
+    Algorithm,
+    choose_algorithm,
+    choose_embedding_rate,
+    choose_learning_rate,
+)
 from exactring.job.job_file import (
     MAX_STEPS,
     DataSection,
@@ -17,6 +23,7 @@ from exactring.job.job_file import (
     resolve_job,
 )
 from exactring.job.spec import Constraint, DataSummary, Job
+from exactring.tuning.upgrade import choose_sampling
 
 LARGE_RECORD_COUNT = 500_000
 
@@ -32,7 +39,7 @@ class Settings(NamedTuple):
     hidden_sizes: tuple[int, ...]
     embedding_size: int
     level_table_width: int
-    learning_rate: Decimal
+    learning_rate: Decimal  # of the hidden layers
     weight_decay: Decimal
     dropout: Decimal
     column_dropout: Decimal
@@ -40,6 +47,7 @@ class Settings(NamedTuple):
     input_rate_factor: Decimal = Decimal(1)  # times learning_rate
     input_epsilon: Decimal = Decimal(0)
     backward_sampling: bool = False
+    algorithm: Algorithm = "adamw"
     block_size: int = 1
     monotonic: tuple[Constraint, ...] = ()
     column_count: int | None = None  # the best columns, besides the constrained ones; None: all
@@ -67,18 +75,22 @@ def choose_settings(data: DataSummary) -> Settings:
     batch_size = min(4 * batch_size, _MAX_BATCH_SIZE)  # a step has a fixed cost of milliseconds
     width = 256 if count < 50_000_000 else 512
     steps = min(math.ceil(sample_count / batch_size), MAX_STEPS)
+    rate = Decimal("0.016") / min(2 ** (steps // 1000).bit_length(), 16)
+    if (algorithm := choose_algorithm(batch_size)) == "muon":
+        rate = RATE_FACTORS[algorithm].hidden * choose_learning_rate(algorithm, steps, width)
     return Settings(
         steps=steps,
         batch_size=batch_size,
         hidden_sizes=(width, width // 2),
         embedding_size=width // 64,
         level_table_width=2,
-        learning_rate=Decimal("0.016") / min(2 ** (steps // 1000).bit_length(), 16),
+        learning_rate=rate,
         weight_decay=Decimal("0.25"),
         dropout=Decimal(0),
         column_dropout=Decimal(0),
         embedding_rate_factor=Decimal("0.25"),
         backward_sampling=True,
+        algorithm=algorithm,
         block_size=_LARGE_BLOCK_SIZE,
     )
 
@@ -110,8 +122,11 @@ def build_job(
     """columns has the names and indices of model.columns, which settings only counts."""
     epoch_count = Fraction(settings.steps * settings.batch_size, data.included_count)
     embedding_rate = choose_embedding_rate(settings.learning_rate, epoch_count)
+    factors = RATE_FACTORS[settings.algorithm]
+    base_rate = settings.learning_rate / factors.hidden
+    input_rate = base_rate * factors.input * settings.input_rate_factor
     job_file = JobFile(
-        numerics_version=2,
+        numerics_version=3,
         steps=settings.steps,
         global_batch_size=settings.batch_size,
         data=DataSection(block_size=settings.block_size),
@@ -125,8 +140,11 @@ def build_job(
             columns=tuple(columns or ()),
         ),
         optimizer=OptimizerSection(
-            learning_rate=settings.learning_rate,
-            input_learning_rate=settings.learning_rate * settings.input_rate_factor,
+            algorithm=settings.algorithm,
+            learning_rate=base_rate,
+            input_learning_rate=input_rate,
+            hidden_learning_rate=settings.learning_rate,
+            level_learning_rate=input_rate * factors.level / factors.input,
             weight_decay=settings.weight_decay,
             backward_sampling=settings.backward_sampling,
             embedding_learning_rate=min(
@@ -135,4 +153,5 @@ def build_job(
             input_epsilon=settings.input_epsilon,
         ),
     )
-    return resolve_job(job_file, data, (), None, columns or index_constraints(settings.monotonic))
+    indices = columns or index_constraints(settings.monotonic)
+    return choose_sampling(resolve_job(job_file, data, (), None, indices))
