@@ -14,6 +14,7 @@ from tests.support.simulation.correlated_faults import (
     run_until_step,
 )
 from tests.support.simulation.gray_failures import get_status
+from tests.support.simulation.handover import NOTICE_S
 from tests.support.simulation.large_clusters import restart_coordinator
 
 MAX_RECOMPUTED_S = 12.0  # 12 failure timeouts are a minute by default
@@ -143,3 +144,20 @@ def test_the_status_names_the_stable_machines_if_none_has_room(full_count):
         run_for(world, 30)
     assert get_status(world).reason is None
     assert has_stable_copy(world, world.published.record.spare_saves[0].step)
+
+
+@pytest.mark.parametrize("has_notice", [False, True])
+def test_a_loss_in_every_failure_timeout_does_not_delay_the_stable_copies(has_notice):
+    world = create_world(16, 1000, stable_count=5, archive_interval=1000, spare_copies=1)
+    names = sorted(world.preemptible_names)
+
+    def replace_machine():
+        world.clock.call_later(world.timeout_s, replace_machine)
+        if has_notice:
+            world.supervisors[names.pop(0)].terminate(NOTICE_S)
+        else:
+            kill_machines(world, [names.pop(0)])
+        names.append(world.add_machine())
+
+    world.clock.call_later(3, replace_machine)
+    assert measure_longest_exposure_s(world, 300) <= MAX_RECOMPUTED_S

@@ -7,6 +7,7 @@ import pytest
 
 from exactring.storage.directories.history import HistoryStore
 from tests.support.audit.signatures import create_key_pair
+from tests.support.cli.job_edits import prepare_customers, write_customer_job
 from tests.support.commands import (
     COMMAND_TIMEOUT_S,
     ENDLESS_STEP_COUNT,
@@ -18,6 +19,7 @@ from tests.support.commands import (
     wait_for_progress,
     write_job_file,
 )
+from tests.support.s3_server import BUCKET, S3Server, requires_s3
 from tests.support.waiting import wait_until
 
 
@@ -123,3 +125,19 @@ def test_a_standby_exports_if_the_leader_and_a_machine_die_during_the_export(tmp
         machines.pop().kill()
         assert wait_for_exits(standby, *machines) == [0, 0, 0]
     assert run_json_command("verify", bundle)["step"] == 12
+
+
+@requires_s3
+@pytest.mark.slow
+def test_the_bundle_of_a_dataset_goes_to_an_object_store(tmp_path, monkeypatch):
+    prepare_customers(tmp_path, "dataset", 100)
+    job, bundle = write_customer_job(tmp_path / "job.toml", "C7"), f"s3://{BUCKET}/bundle"
+    options = "--output", bundle, "--backup", f"s3://{BUCKET}/backup", "--exit-when-done"
+    with S3Server(tmp_path / "store") as server, ExitStack() as stack:
+        server.configure_clients(monkeypatch)
+        coordinator, url = start_coordinator(stack, job, tmp_path / "first", *options)
+        assert wait_for_exits(coordinator, *start_machines(stack, url, tmp_path)) == [0, 0, 0]
+        coordinator, _ = start_coordinator(stack, job, tmp_path / "second", *options)
+        status = json.loads(coordinator.communicate(timeout=COMMAND_TIMEOUT_S)[0])
+        assert coordinator.returncode == 0
+        assert status["package_hash"] == run_json_command("verify", bundle)["package_hash"]
