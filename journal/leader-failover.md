@@ -38,3 +38,6 @@ These runs had the first attempt, whose path in this scenario is the same.
 | Both | 0.85, 0.87, 0.91 | 0.951, 0.948, 0.945 |
 
 Of the remainder, detection takes 0.06 s, the reconnections 0.15 s, the wait of T/10 0.5 s, and the first step 0.15 s.
+
+The final code stopped for 0.92 and 0.90 s in one run of 60 s, a share of 0.956. A paused leader and worker cost 5.8 s, and a single coordinator that restarts after 1 s cost 3.7 s.
+A faster takeover from a silent leader was not tried. It would depose an overloaded one, and the workers would also have to leave a silent connection sooner.
