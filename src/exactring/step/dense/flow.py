@@ -86,7 +86,7 @@ class DenseFlow:
         self._context, self._tiling, layout = context, tiling, context.layout
         self._is_recomputed = is_recomputed
         # While a check reads the compute weights, all differences wait as packed parts.
-        self._defers_differences = is_recomputed and context.computes
+        self._defers_differences = is_recomputed and context.computes and not tiling.is_paired
         tensor_layers = np.array([tensor.layer_index for tensor in layout.tensors])
         self._layers = tensor_layers[layout.chunk_table[: layout.dense_chunk_count, 0]].tolist()
         self._value_counts = layout.chunk_value_counts[: layout.dense_chunk_count].tolist()
@@ -240,7 +240,7 @@ class DenseFlow:
             waves[wave].append(chunk)
         for wave, chunks in waves.items():
             events = self._coalescer.list_events(self._incoming[kind, chunk][0] for chunk in chunks)
-            key = self._get_gather_key(wave, (WEIGHTS_UNUSED, *events))
+            key = self._get_gather_key(wave, events)
             self._add_batch(key, [(chunk, _GATHER_ACTIONS) for chunk in chunks])
 
     def _list_events(self, kind: Kind, chunk: int) -> tuple[Hashable, ...]:
@@ -285,6 +285,9 @@ class DenseFlow:
         elif computes_gradients:
             layer_index = min(self._layers[chunk] for chunk, _ in members)
             inputs = (get_layer_event(layer_index), *inputs)
+        changes_weights = any(row.actions & Action.ADD_DIFFERENCES for row in rows)
+        if changes_weights:
+            inputs = (WEIGHTS_UNUSED, *inputs)
         task = _Task(key, rows, self._build_batch(rows), layer_index, [event])
         run, is_late = functools.partial(self._run_batch, task), key.kind == Kind.DENSE_DIFFERENCES
         index = graph.add_task(run, inputs, key.priority, is_late=is_late)
@@ -297,7 +300,7 @@ class DenseFlow:
             TaskGroup(self._run_merged_batches, {}, max_size),
         )
         graph.add_to_group(index, group, sum(row.value_count for row in rows))
-        if any(row.actions & Action.ADD_DIFFERENCES for row in rows):
+        if changes_weights:
             self.applying_tasks[self._waves[rows[0].chunk]].append(index)
 
     def _describe_work(self, kind: Kind, chunk: int, actions: int, event: Hashable) -> _ChunkWork:
