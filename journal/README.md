@@ -67,6 +67,8 @@ The [manual](../README.md#manual) describes the present. [`bugs/`](bugs/) has th
 ## Membership and health
 
 - [membership-changes](membership-changes.md): Copying live state while training runs.
+- [suspicion](suspicion.md): Repeating a step without a silent worker, and a timeout that an overloaded host outgrows.
+- [patch-and-switch](patch-and-switch.md): No chunk or save on the path of a loss; the next executor built beside the steps.
 - [machine-lifecycle](machine-lifecycle.md): One state machine for launch, leave and run switch; exit code 6.
 - [handover](handover.md): A generation in which leaving machines compute but hold nothing.
 - [handover-confirmation](handover-confirmation.md): A machine is released only after its peers have confirmed its copies.
