@@ -53,6 +53,17 @@ def test_one_switch_covers_a_lost_replica_a_leave_and_a_join():
     assert all(worker.has_used_standby for worker in list_members(world))
 
 
+def test_notice_during_a_switch_does_not_keep_the_earlier_machine_a_member():
+    world = create_steady_world()
+    first = list_holders(world)[0]
+    second = next(name for name in world.workers if name not in list_holders(world))
+    world.supervisors[first].terminate(30)
+    world.clock.run_until(60, lambda: count_events(world, "preparation_finished"))
+    world.supervisors[second].terminate(30)
+    run_until_event(world, "training_resumed")
+    assert first not in [worker.host for worker in list_members(world)]
+
+
 def test_machines_that_hold_all_copies_of_a_chunk_leave_without_a_recomputation():
     world = create_steady_world()
     terminate_machines(world, names := list_holders(world))

@@ -211,15 +211,14 @@ class Generation:
             self.is_complete = saved.is_last
 
     def _keep_holders(self, point: RestorePoint, previous: "Generation") -> Int32Array | None:
-        """Return the holders of previous that still have their chunks, if they are enough."""
+        """Return the holders of previous that are still members, if they are enough."""
         options, plan = self._context.run.options, previous.plan
         if plan is None or options.replicas == "all":
             return None
         new_ranks = [self.ranks.get(worker, NO_PEER) for worker in previous.workers]
-        new_ranks = [
-            rank if point.in_memory[rank].issuperset(chunks) else NO_PEER
-            for rank, chunks in zip(new_ranks, previous.held_chunks, strict=True)
-        ]
+        pairs = zip(new_ranks, previous.held_chunks, strict=True)
+        if not all(point.in_memory[r].issuperset(chunks) for r, chunks in pairs if r != NO_PEER):
+            return None  # its moves are unfinished, so other workers may have the copies
         machine_count = len({member.machine for member in self.members})
         holders = keep_holders(
             _decode_holders(plan),

@@ -102,6 +102,10 @@ class Handover:
         leaves = {m: self._leaves.get(m) or _Leave() for m in machines if m.is_leaving}
         roster.set_detached(self._leaves.keys() - leaves.keys(), False)
         self._leaves = leaves
+        if self._ending and self._ending[0] is not self._get_generation():
+            if self._count_staying_holders(self._ending[0]):
+                self._detach_machines([machine for machine in self._ending[1] if machine in leaves])
+            self._ending = None
         self._peer_lists.send_changes()
         if not leaves:
             self._cancel_handover()
@@ -155,10 +159,6 @@ class Handover:
 
     def _advance_leaves(self, staying: list[Machine]) -> None:
         publisher, generation = self._state.publisher, self._get_generation()
-        if self._ending and self._ending[0] is not generation:
-            if self._count_staying_holders(self._ending[0]):
-                self._detach_machines([m for m in self._ending[1] if m in self._leaves])
-            self._ending = None
         self._request_confirmations(staying)
         if publisher and publisher.published:
             self._start_handover()

@@ -153,7 +153,7 @@ class Recovery:
             self._supervise_generation(self.generation, workers)
         if self.generation is None and not (self.is_complete or self._may_adopt):
             self.send_surveys()
-            if self.has_started and self._survey.is_stalled:
+            if self.has_started and self._survey.is_stalled and not self.pause_reason:
                 self._ping_workers(workers)
             if not (self._survey.is_loading_entries or self._timers.is_backing_off):
                 self._start_generation(usable, workers)
