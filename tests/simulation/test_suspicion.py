@@ -2,6 +2,7 @@
 
 import pytest
 
+from exactring.cluster import protocol
 from tests.simulation.scaling import count_events, run_until_event
 from tests.simulation.world import run_for
 from tests.support.simulation.correlated_faults import list_holders
@@ -64,6 +65,25 @@ def test_suspects_that_the_steps_need_stay_members(is_chunk_lost):
     run_until_event(world, "saved")
     assert count_events(world, "suspected") == 1
     assert not count_events(world, "generation_ended")
+
+
+def test_generation_that_needs_a_suspect_does_not_start_without_its_ledger_entries():
+    world = create_steady_world(min_workers=8)
+    [source] = world.workers[min(world.workers)]
+
+    def receive(connection, message, receive_message=source.receive):
+        if isinstance(message, protocol.SendEntries) and source.start is None:
+            del source.receive
+            pause_process(world, source, 2)
+        source.run(receive_message, connection, message)
+
+    source.receive = receive
+    world.write_delays_s = dict.fromkeys(world.workers, 0.5)
+    run_for(world, 0.4)
+    source.report_failure("link")
+    run_until_event(world, "training_resumed")
+    assert count_events(world, "suspected") == 1
+    assert source.plan.entry and source.plan.entry.step == source.plan.step
 
 
 def test_pause_of_the_leader_during_a_round_suspects_nobody():

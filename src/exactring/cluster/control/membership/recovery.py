@@ -689,8 +689,7 @@ class Recovery:
         self, point: RestorePoint, workers: list[Worker], memories: list[MemoryState | None]
     ) -> None:
         """Start workers at point, unless the ledger entries up to it must be loaded first."""
-        self._survey.request_missing_entries(self._number, point.step, workers, memories)
-        if self._survey.is_loading_entries:
+        if self._survey.request_missing_entries(self._number, point.step, workers, memories):
             return
         machines = set(map(self._roster.get_machine, workers))
         self._context.archives = choose_archive_schedule(self._context, machines, point.step)

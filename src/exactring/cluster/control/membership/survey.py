@@ -97,12 +97,15 @@ class Survey:
         step: int,
         workers: list[Worker],
         memories: list[MemoryState | None],
-    ) -> None:
-        """Ask one worker for the entries up to step, unless the leader knows them already."""
+    ) -> bool:
+        """Return whether entries up to step are missing. Ask a worker that is not a suspect."""
         known_count, self._entry_source = len(self._ledger.entries), None
-        for worker, memory in zip(workers, memories, strict=True):
-            if memory and memory.step == step >= known_count:
+        pairs = zip(workers, memories, strict=True)
+        sources = [w for w, memory in pairs if memory and memory.step == step >= known_count]
+        for worker in sources:
+            if not self._roster.is_suspect(worker):
                 self._entry_source = worker
                 request = protocol.SendEntries(generation_number, known_count, step)
                 self._context.send(worker.connection_id, request)
-                return
+                break
+        return bool(sources)
