@@ -25,15 +25,17 @@ from exactring.cluster.launch.local_cluster import LocalClusterSettings
 from exactring.cluster.settings import RunOptions
 from exactring.cluster.status import Status, check_final_status
 from exactring.compat.dispatch import prepare_dataset
-from exactring.errors import MismatchError
+from exactring.errors import InputError, MismatchError
 from exactring.ingest.options import Dialect, PrepareOptions, convert_to_builtin
 from exactring.ingest.prepare import PrepareResult
 from exactring.ingest.sources.listing import Inputs, select_snapshot
 from exactring.object_store import parse_path
 from exactring.replay.result import ReplayResult
 from exactring.saved_state.sources import Step, open_saved_run
+from exactring.scoring import prediction_files
+from exactring.scoring.loaded_model import ModelPackage, open_model
 from exactring.scoring.metrics import Metrics
-from exactring.scoring.prediction import Model
+from exactring.scoring.prediction import Model, evaluate_model, predict_probabilities
 from exactring.system.decimal_contexts import build_context
 from exactring.tuning.job_writer import InitResult, write_job_file
 from exactring.tuning.next_job import write_next_job_file
@@ -57,6 +59,7 @@ __all__ = [
     "prepare",
     "replay",
     "train",
+    "write_predictions",
 ]
 
 PathName = str | os.PathLike[str]
@@ -244,16 +247,20 @@ def evaluate(
     by: str | Sequence[str] | None = None,
     step: Step = None,
     against: PathName | None = None,
+    scheduler: str | None = None,
 ) -> Metrics:
     """Return the saved model's metrics on labelled rows. run may also be a bundle.
 
     against is another run or bundle, whose model is compared with this one on the same rows.
     """
     with (
-        load_model(run, step=step, credentials=credentials) as model,
-        nullcontext() if against is None else load_model(against, credentials=credentials) as other,
+        _open_model(run, step, credentials, scheduler) as model,
+        nullcontext()
+        if against is None
+        else _open_model(against, None, credentials, scheduler) as other,
     ):
-        return model.evaluate(
+        return evaluate_model(
+            model,
             select_snapshot(inputs, snapshot),
             dialect=dialect,
             allow_unknown=allow_unknown,
@@ -261,6 +268,7 @@ def evaluate(
             weighted=weighted,
             by=by,
             against=other,
+            scheduler=scheduler,
         ).metrics
 
 
@@ -275,15 +283,62 @@ def predict(
     missing_values: Sequence[str] = (),
     credentials: PathName | None = None,
     step: Step = None,
+    scheduler: str | None = None,
 ) -> NDArray[np.float64]:
     """Return one probability for each row of inputs, in order. run may also be a bundle."""
-    with load_model(run, step=step, credentials=credentials) as model:
-        return model.predict(
+    with _open_model(run, step, credentials, scheduler) as model:
+        return predict_probabilities(
+            model,
             select_snapshot(inputs, snapshot),
+            scheduler,
             dialect=dialect,
             allow_unknown=allow_unknown,
             missing_values=missing_values,
         )
+
+
+@_use_default_decimal_context()
+def write_predictions(
+    run: PathName,
+    inputs: PathName | Sequence[PathName],
+    output: PathName,
+    *,
+    keys: Sequence[str] = (),
+    reasons: int = 0,
+    dialect: Dialect | None = None,
+    snapshot: int | str | None = None,
+    allow_unknown: Sequence[str] = (),
+    missing_values: Sequence[str] = (),
+    credentials: PathName | None = None,
+    step: Step = None,
+    scheduler: str | None = None,
+) -> prediction_files.Prediction:
+    """Write the file of `exactring predict`. Unlike predict, it keeps no scores in memory."""
+    names = [inputs] if isinstance(inputs, str | os.PathLike) else inputs
+    if not isinstance(names, Sequence) or not all(isinstance(x, str | os.PathLike) for x in names):
+        raise InputError("inputs must be paths; for rows in memory, call predict")
+    if isinstance(keys, str) or reasons < 0:
+        raise InputError(f"keys = {keys!r} must be a list, and reasons = {reasons} at least 0")
+    with _open_model(run, step, credentials, scheduler) as model:
+        return prediction_files.write_predictions(
+            model,
+            list(map(parse_path, names)),
+            parse_path(output),
+            key_names=convert_to_builtin(keys),
+            reason_count=convert_to_builtin(reasons),
+            dialect=dialect,
+            snapshot=snapshot,
+            allow_unknown=allow_unknown,
+            missing_values=missing_values,
+            scheduler=scheduler,
+        )
+
+
+def _open_model(
+    run: PathName, step: Step, credentials: PathName | None, scheduler: str | None
+) -> ModelPackage:
+    name = str(run) if isinstance(run, Path) else os.fspath(run)
+    return open_model(name, _to_path(credentials), convert_to_builtin(step), None, scheduler)
 
 
 def _to_path(name: PathName | None) -> Path | None:

@@ -48,27 +48,19 @@ def test_evaluate_suggests_only_its_own_options(loan_run, tmp_path, name, cell):
 
 
 KILLED_PROGRAM = """
-import os, shutil, signal, sys
+import os, signal, sys
 from pathlib import Path
 from exactring import api
+from exactring.saved_state import outputs
 from exactring.scoring import prediction_files
-{} = lambda *_: os.kill(os.getpid(), signal.SIGKILL)
+{} = lambda *_, **__: os.kill(os.getpid(), signal.SIGKILL)
 bundle, source, output = map(Path, sys.argv[1:])
 prediction_files.write_predictions(api.load_model(bundle), [source], output)
 """
 
 
 @pytest.mark.parametrize(
-    "function_name",
-    [
-        "prediction_files._match_types",
-        pytest.param(
-            "shutil.copyfileobj",
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="the final copy writes a named file"
-            ),
-        ),
-    ],
+    "function_name", ["prediction_files._match_types", "outputs.sync_file", "os.link"]
 )
 def test_killed_predict_leaves_no_file(loan_run, holdout, tmp_path, function_name):
     program = KILLED_PROGRAM.format(function_name)

@@ -39,7 +39,12 @@ PublicKeysOption = Annotated[
 ]
 ScoringThreadsOption = Annotated[
     int | None,
-    Option("--threads", min=1, max=options.MAX_THREAD_COUNT, help="By default all cores."),
+    Option(
+        "--threads",
+        min=1,
+        max=options.MAX_THREAD_COUNT,
+        help="By default all cores, or 1 for each task of --scheduler.",
+    ),
 ]
 
 
@@ -218,24 +223,26 @@ def run_evaluate(
     snapshot: SnapshotOption = None,
     allow_unknown: AllowUnknownOption = None,
     missing_value: MissingValueOption = None,
+    scheduler: options.SchedulerOption = None,
     credentials: options.CredentialsOption = None,
     as_json: options.JsonOption = False,
 ) -> None:
     """Print AUC, log loss, Brier score and KS statistic of the saved model on labelled rows."""
     from exactring.ingest.sources.listing import select_snapshot
-    from exactring.saved_state.sources import open_saved_run
-    from exactring.scoring.prediction import Model
+    from exactring.scoring.loaded_model import open_model
+    from exactring.scoring.prediction import evaluate_model
 
     dialect = build_dialect(
         separator, decimal_mark, header_rows, encoding, column_names, footer_rows
     )
     with (
-        Model(open_saved_run(run, credentials, options.parse_step(step)), thread_count) as model,
+        open_model(run, credentials, options.parse_step(step), thread_count, scheduler) as model,
         nullcontext()
         if against is None
-        else Model(open_saved_run(against, credentials), thread_count) as other,
+        else open_model(against, credentials, None, thread_count, scheduler) as other,
     ):
-        metrics, _ = model.evaluate(
+        metrics, _ = evaluate_model(
+            model,
             select_snapshot(inputs, snapshot),
             dialect=dialect,
             allow_unknown=allow_unknown or (),
@@ -243,6 +250,7 @@ def run_evaluate(
             weighted=is_weighted,
             by=segment_columns,
             against=other,
+            scheduler=scheduler,
         )
     (print_json if as_json else _print_metrics)(metrics)
 
@@ -287,18 +295,18 @@ def run_predict(
     snapshot: SnapshotOption = None,
     allow_unknown: AllowUnknownOption = None,
     missing_value: MissingValueOption = None,
+    scheduler: options.SchedulerOption = None,
     credentials: options.CredentialsOption = None,
     as_json: options.JsonOption = False,
 ) -> None:
     """Write one bit-exact probability per row, in input order."""
-    from exactring.saved_state.sources import open_saved_run
-    from exactring.scoring.prediction import Model
+    from exactring.scoring.loaded_model import open_model
     from exactring.scoring.prediction_files import write_predictions
 
     dialect = build_dialect(
         separator, decimal_mark, header_rows, encoding, column_names, footer_rows
     )
-    with Model(open_saved_run(run, credentials, options.parse_step(step)), thread_count) as model:
+    with open_model(run, credentials, options.parse_step(step), thread_count, scheduler) as model:
         prediction = write_predictions(
             model,
             inputs,
@@ -309,6 +317,7 @@ def run_predict(
             snapshot=snapshot,
             allow_unknown=allow_unknown or (),
             missing_values=missing_value or (),
+            scheduler=scheduler,
         )
     print_result(prediction, as_json)
 

@@ -76,13 +76,13 @@ def open_parent(directory: Path) -> ParentPackage:
 
 
 def open_input_encoder(
-    directory: Path, dataset_hash: str | None, pool: OrderedPool
+    directory: Path, dataset_hash: str | None, pool: OrderedPool, loads_vocabularies: bool = True
 ) -> InputEncoder:
     """Return the encoder of new rows for the package in directory."""
     manifest = read_manifest(directory, dataset_hash)
     schema = read_any_schema(directory, manifest)
     if manifest.format_version > LAST_FORMAT_VERSION:
-        return InputEncoder(directory, manifest, schema, pool)
+        return InputEncoder(directory, manifest, schema, pool, loads_vocabularies)
     from exactring.compat.readers.encoding import FrozenInputEncoder
 
     return FrozenInputEncoder(directory, manifest, schema, pool)

@@ -15,7 +15,7 @@ Item = TypeVar("Item")
 Result = TypeVar("Result")
 
 MAX_WORKER_COUNT = 1024
-_MAX_DEFAULT_WORKER_COUNT = 16  # the sequential reader feeds no more
+MAX_DEFAULT_WORKER_COUNT = 16  # the sequential reader feeds no more
 
 
 class OrderedPool:
@@ -25,13 +25,17 @@ class OrderedPool:
     """
 
     def __init__(self, worker_count: int | None = None) -> None:
+        self._requested_count = worker_count
         if worker_count is None:
-            worker_count = min(count_available_cores(), _MAX_DEFAULT_WORKER_COUNT)
+            worker_count = min(count_available_cores(), MAX_DEFAULT_WORKER_COUNT)
         if not 1 <= worker_count <= MAX_WORKER_COUNT:
             raise InputError(f"--workers {worker_count} must be 1 to {MAX_WORKER_COUNT}")
         self.worker_count = worker_count
         self._start_executor()
         call_after_fork(self._start_executor)
+
+    def __reduce__(self) -> tuple[type[Self], tuple[int | None]]:
+        return type(self), (self._requested_count,)
 
     def _start_executor(self) -> None:
         self._executor = ThreadExecutor(self.worker_count, "table")

@@ -3,18 +3,22 @@
 import fcntl
 import functools
 import hashlib
+import mmap
+import pickle
 import tempfile
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import contextmanager
 from contextvars import ContextVar
 from pathlib import Path
-from typing import NamedTuple
+from typing import Any, NamedTuple, TypeVar
 
 from exactring.errors import InputError
 from exactring.object_store import S3Path
 from exactring.object_store.client import MAX_ATTEMPT_COUNT
 from exactring.object_store.operations import read_range
 from exactring.system.files import TEMPORARY_SUFFIX, open_output
+
+Result = TypeVar("Result")
 
 SHARED_NAME_PREFIX = "shared-"  # the file's SHA-256 follows
 _READ_BYTES = 16 << 20
@@ -53,6 +57,31 @@ def cache_on_machine(identity: str, write_file: Callable[[Path], None]) -> Path:
         if not path.exists():
             write_file(path)
     return path
+
+
+def load_on_machine(function: Callable[..., Result], *arguments: Any) -> Result:
+    """Return function(*arguments), which one worker of this machine computes.
+
+    The repr of arguments must determine the result. All workers map the same pages of its arrays.
+    """
+    if worker_files.get() is None:
+        return function(*arguments)
+
+    def write_result(path: Path) -> None:
+        buffers, extents = list[pickle.PickleBuffer](), []
+        content = pickle.dumps(function(*arguments), 5, buffer_callback=buffers.append)
+        with open_output(temporary := path.with_suffix(TEMPORARY_SUFFIX), "wb") as file:
+            for buffer in buffers:
+                offset = file.seek(file.tell() + -file.tell() % mmap.PAGESIZE)
+                extents.append(slice(offset, offset + file.write(buffer.raw())))
+            file.write(pickle.dumps((content, extents)) + file.tell().to_bytes(8, "little"))
+        temporary.replace(path)
+
+    with cache_on_machine(f"{function.__qualname__} {arguments}", write_result).open("rb") as file:
+        view = memoryview(mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_COPY))
+    content, extents = pickle.loads(view[int.from_bytes(view[-8:], "little") :])
+    result: Result = pickle.loads(content, buffers=[view[extent] for extent in extents])
+    return result
 
 
 @contextmanager

@@ -55,6 +55,7 @@ class TaskRunner:
 
     Without a fingerprint it saves no checkpoint. The workers of a distributed engine must see
     directory, unless store_directory is given for the tasks' files. The caller deletes both.
+    Without has_files, no task writes to its path, and only the client uses directory.
     """
 
     def __init__(
@@ -64,6 +65,7 @@ class TaskRunner:
         checkpoint_path: Path,
         fingerprint: str | None,
         store_directory: S3Path | None = None,
+        has_files: bool = True,
     ) -> None:
         if fingerprint and store_directory:
             fingerprint = hash_value((fingerprint, str(store_directory)))
@@ -84,7 +86,8 @@ class TaskRunner:
         kept_names = {*self._checkpoint.result_hashes, *self._checkpoint.file_hashes}
         for name in {*os.listdir(directory)} - kept_names:
             (directory / name).unlink(missing_ok=True)  # a killed client's task may still run
-        engine.set_exchange_directory(self._file_directory)
+        if has_files:
+            engine.set_exchange_directory(self._file_directory)
 
     def run_tasks(
         self,

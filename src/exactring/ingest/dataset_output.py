@@ -53,7 +53,7 @@ def stage_dataset(output: Path, task_uploads: Sequence[TaskUpload] = ()) -> Iter
     target = output.resolve()
     try:
         check_dataset_output(output)
-        with _lock_staging(target) as root:
+        with lock_work_directory(get_staging_root(target)) as root:
             if isinstance(output, S3Path):
                 owner = assign_part_owner(root, output.resolve())
                 try:
@@ -140,21 +140,24 @@ def _upload_dataset(
     upload.delete_objects(unused_names)
 
 
-@contextmanager
-def _lock_staging(target: Path) -> Iterator[Path]:
-    """Yield the directory in which every command stages target.
-
-    It outlives an interruption or an I/O error if it has a checkpoint, but no other outcome.
-    """
+def get_staging_root(target: Path) -> Path:
+    """Return the local directory in which every command stages target."""
     if isinstance(target, S3Path):
         with open_client(str(target)) as client:  # another server may have the same bucket
-            identity = f"{os.getuid()} {client.meta.endpoint_url} {target}"
-        digest = hashlib.sha256(identity.encode()).hexdigest()
-        root = Path(tempfile.gettempdir(), f"exactring-{digest[:16]}.partial")
-    elif needs_inner_staging(target):
-        root = target / INNER_STAGING_NAME
-    else:
-        root = target.with_name(f".{target.name}.partial")
+            return get_temporary_root(f"{client.meta.endpoint_url} {target}")
+    if needs_inner_staging(target):
+        return target / INNER_STAGING_NAME
+    return target.with_name(f".{target.name}.partial")
+
+
+def get_temporary_root(identity: str) -> Path:
+    digest = hashlib.sha256(f"{os.getuid()} {identity}".encode()).hexdigest()
+    return Path(tempfile.gettempdir(), f"exactring-{digest[:16]}.partial")
+
+
+@contextmanager
+def lock_work_directory(root: Path) -> Iterator[Path]:
+    """root outlives an interruption or an I/O error if it has a checkpoint, but nothing else."""
     create_directory(root)
     if root.is_symlink() or root.stat().st_uid != os.getuid():
         raise InputError(f"{root} is a link or another user's directory; delete it")

@@ -53,7 +53,7 @@ class SingleRowParser:
         rules: ValueRules,
         schema: StoredSchema | None = None,
     ) -> None:
-        schema = schema or StoredSchema()
+        self._arguments, schema = (preprocessing, rules, schema), schema or StoredSchema()
         self._date_notation = Notation()
         self._date_notation.follows_date_formats = bool(schema.follows_date_formats)
         self._rules, self._names = rules, preprocessing.list_feature_names()
@@ -73,6 +73,9 @@ class SingleRowParser:
             set(list_stored_missing_keys(rules, schema, item.name)) for item in categorical
         ]
         self._find_positions = functools.lru_cache(16)(self._locate_columns)
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return type(self), self._arguments
 
     def parse_input(self, inputs: object) -> Features | None:
         """Return None unless inputs is one plain row: a table, a data frame or a dict of lists."""

@@ -228,6 +228,13 @@ def write_object(name: ObjectName, content: bytes) -> None:
         client.put_object(Bucket=name.bucket, Key=name.key, Body=content)
 
 
+def copy_object(source: ObjectName, target: ObjectName) -> None:
+    """Copy at most 5 GB inside the store."""
+    with open_client(str(target), WRITE_LIMITS) as client:
+        origin = {"Bucket": source.bucket, "Key": source.key}
+        client.copy_object(Bucket=target.bucket, Key=target.key, CopySource=origin)
+
+
 def delete_object(name: ObjectName) -> None:
     with open_client(str(name)) as client:
         client.delete_object(Bucket=name.bucket, Key=name.key)

@@ -5,8 +5,8 @@ import os
 import re
 import shutil
 import tempfile
-from collections.abc import Iterable, Iterator
-from contextlib import ExitStack, contextmanager
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 from typing import BinaryIO, cast
 
@@ -24,9 +24,11 @@ from exactring.saved_state.bundle import SUMMARY_NAME, Bundle
 from exactring.saved_state.bundle_writer import BundleWriter
 from exactring.system.files import (
     create_directory,
+    read_umask,
     replace_durably,
     stage_directory,
     sync_directory,
+    sync_file,
 )
 
 # What the upload of a bundle writes before CHECKSUMS_NAME.
@@ -36,11 +38,20 @@ _UPLOADED_NAME = re.compile(
 )
 
 
-def check_output_file(path: Path, suffixes: tuple[str, ...], inputs: Iterable[Path] = ()) -> None:
-    """Refuse a path whose replacement would destroy an input or alter a bundle."""
+def check_output_file(
+    path: Path,
+    suffixes: tuple[str, ...],
+    inputs: Iterable[Path] = (),
+    is_replaceable: Callable[[Path], bool] | None = None,
+) -> None:
+    """Refuse a path whose replacement would destroy an input or alter a bundle.
+
+    A directory is refused unless it is_replaceable.
+    """
     if path.suffix.lower() not in suffixes:
         raise InputError(f"--output {path} must end with {' or '.join(suffixes)}")
-    if path.exists() and not path.is_file():
+    is_own_directory = is_replaceable and path.is_dir() and is_replaceable(path)
+    if path.exists() and not (path.is_file() or is_own_directory):
         raise InputError(f"--output {path} exists and is not a regular file")
     check_outside_bundles(path.resolve().parent, f"--output {path}")
     for input_path in inputs:
@@ -51,7 +62,7 @@ def check_output_file(path: Path, suffixes: tuple[str, ...], inputs: Iterable[Pa
 @contextmanager
 def write_output_file(path: Path, is_exclusive: bool = False) -> Iterator[BinaryIO]:
     """With is_exclusive, an existing path is refused instead of replaced."""
-    with _report_write_errors(path):
+    with report_write_errors(path):
         if isinstance(path, S3Path):
             with tempfile.NamedTemporaryFile(prefix="exactring-") as staged:
                 yield cast(BinaryIO, staged.file)
@@ -67,25 +78,59 @@ def write_output_file(path: Path, is_exclusive: bool = False) -> Iterator[Binary
 def spool_output_file(path: Path) -> Iterator[BinaryIO]:
     """Like write_output_file, but the file has no name until it is complete: a kill leaves none."""
     directory = None if isinstance(path, S3Path) else path.parent
-    with _report_write_errors(path):
+    with report_write_errors(path):
         if directory is not None:
             create_directory(directory)
-        with tempfile.TemporaryFile(dir=directory) as spool:
+        with _open_unnamed_file(directory) as spool:
             yield spool
-            spool.seek(0)
-            with write_output_file(path) as file:
-                shutil.copyfileobj(spool, file)
+            sync_file(spool)
+            if directory is None or not _link_file(spool, path):
+                spool.seek(0)
+                with write_output_file(path) as file:
+                    shutil.copyfileobj(spool, file)
+
+
+def _open_unnamed_file(directory: Path | None) -> BinaryIO:
+    if directory is not None:
+        with suppress(OSError):  # the file system lacks O_TMPFILE
+            flags, permissions = os.O_TMPFILE | os.O_RDWR, 0o666 & ~read_umask()
+            return open(os.open(directory, flags, permissions), "r+b")
+    return tempfile.TemporaryFile(dir=directory)
+
+
+def _link_file(file: BinaryIO, path: Path) -> bool:
+    """Give an unnamed file the name path. Return False if it cannot be linked there.
+
+    A link replaces no file. A kill before the rename leaves a name that the next call reuses.
+    """
+    link_path = path.with_name(f".{path.name}.link")
+    descriptor = os.open("/proc/self/fd", os.O_RDONLY)  # with it, os.link follows the source
+    try:
+        link_path.unlink(missing_ok=True)
+        try:
+            os.link(str(file.fileno()), path, src_dir_fd=descriptor)
+        except FileExistsError:
+            os.link(str(file.fileno()), link_path, src_dir_fd=descriptor)
+            link_path.replace(path)
+    except OSError:
+        with suppress(OSError):
+            link_path.unlink()
+        return False
+    finally:
+        os.close(descriptor)
+    sync_directory(path.parent)
+    return True
 
 
 def find_written_bundle(directory: Path) -> Bundle | None:
     """Return the bundle in directory, unverified, if its last file has been written."""
-    with _report_write_errors(directory):
+    with report_write_errors(directory):
         is_written = all((directory / name).is_file() for name in (CHECKSUMS_NAME, SUMMARY_NAME))
     return Bundle(directory) if is_written else None
 
 
 def check_bundle_directory(directory: Path) -> None:
-    with _report_write_errors(directory):
+    with report_write_errors(directory):
         target = directory.resolve()
         if _has_other_content(target):
             raise InputError(f"--output {directory} exists and is not an empty directory")
@@ -101,7 +146,7 @@ def write_bundle_directory(directory: Path) -> Iterator[BundleWriter]:
     readers need, last. So an interrupted upload can be told from other content, and is replaced.
     """
     check_bundle_directory(directory)
-    with _report_write_errors(directory):
+    with report_write_errors(directory):
         target = directory.resolve()
         if isinstance(target, S3Path):
             with tempfile.TemporaryDirectory(prefix="exactring-") as name:
@@ -154,7 +199,7 @@ def _has_other_content(target: Path) -> bool:
 
 
 @contextmanager
-def _report_write_errors(path: Path) -> Iterator[None]:
+def report_write_errors(path: Path) -> Iterator[None]:
     try:
         yield
     except OSError as error:

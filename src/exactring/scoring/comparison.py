@@ -37,8 +37,15 @@ class PairHistogram:
         """probabilities has one row for the evaluated model, and one for the other."""
         scores = np.searchsorted(_PROBABILITIES, probabilities)
         cells = np.ravel_multi_index((labels, *scores), _CELL_SHAPE)
-        self._parts.append(np.stack([cells, weights, weights.astype(np.int64) ** 2]))
-        self._pending_count += len(cells)
+        self.add_counts(np.stack([cells, weights, weights.astype(np.int64) ** 2]))
+
+    def export_counts(self) -> Int64Array:
+        self._merge_parts()
+        return self._parts[0]
+
+    def add_counts(self, part: Int64Array) -> None:
+        self._parts.append(part)
+        self._pending_count += part.shape[1]
         if self._pending_count > max(_MIN_MERGED_COUNT, self._parts[0].shape[1]):
             self._merge_parts()
 

@@ -1,6 +1,8 @@
 """The metrics of `evaluate`, overall and by segment, alone or against another model."""
 
-from collections.abc import Sequence
+import itertools
+import json
+from collections.abc import Iterator, Sequence
 
 import numpy as np
 from msgspec.structs import replace
@@ -22,6 +24,16 @@ class _RowGroup:
         if len(probabilities) > 1:
             self._pairs = self._pairs or PairHistogram()
             self._pairs.add_rows(probabilities, labels, weights)
+
+    def export_counts(self) -> list[np.ndarray]:
+        pairs = self._pairs.export_counts() if self._pairs else np.empty((3, 0), np.int64)
+        return [pairs, *self.histogram.export_counts()]
+
+    def add_counts(self, arrays: Iterator[np.ndarray]) -> None:
+        if (pairs := next(arrays)).size:
+            self._pairs = self._pairs or PairHistogram()
+            self._pairs.add_counts(pairs)
+        self.histogram.add_counts(*itertools.islice(arrays, 3))
 
     def compute_differences(self) -> dict[str, Difference]:
         return self._pairs.compute_differences() if self._pairs else {}
@@ -46,6 +58,22 @@ class Evaluator:
         self._overall.add_rows(probabilities, labels, weights)
         for group, rows in self._segments.split_rows(columns):
             group.add_rows(probabilities[:, rows], labels[rows], weights[rows])
+
+    def export_counts(self) -> list[np.ndarray]:
+        segments = list(self._segments.list_segments())
+        names = json.dumps([item[:2] for item in segments]).encode()
+        groups = self._overall, *(group for *_, group in segments)
+        return [
+            np.frombuffer(names, np.uint8),
+            *(x for item in groups for x in item.export_counts()),
+        ]
+
+    def add_counts(self, exported: Sequence[np.ndarray]) -> None:
+        """Add the rows of another evaluator with the same columns."""
+        arrays = iter(exported)
+        names = json.loads(next(arrays).tobytes())
+        for group in self._overall, *itertools.starmap(self._segments.get_accumulator, names):
+            group.add_counts(arrays)
 
     def compute_evaluation(self, step: int, weights_hash: str) -> Evaluation:
         """Segments whose weight is 0 are left out."""

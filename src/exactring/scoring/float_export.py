@@ -14,8 +14,8 @@ from exactring.numerics.model.formats import describe_hidden_layers
 from exactring.numerics.model.level_tables import compute_level_inputs
 from exactring.saved_state.outputs import check_output_file, write_output_file
 from exactring.saved_state.sources import Step, open_saved_run
+from exactring.scoring.loaded_model import require_dataset_hash
 from exactring.scoring.metrics import Float64Array
-from exactring.scoring.prediction import require_dataset_hash
 from exactring.scoring.raw_columns import RawColumns, read_raw_columns
 from exactring.scoring.saved_model import SavedModel, load_model
 from exactring.system.files import hash_file

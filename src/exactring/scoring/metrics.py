@@ -90,13 +90,26 @@ class ScoreHistogram:
     def add_rows(
         self, probabilities: Float64Array, labels: Bytes, weights: Int32Array | int = 1
     ) -> None:
-        merged = np.union1d(self._probabilities, probabilities)
+        values, indices = np.unique(probabilities, return_inverse=True)
+        totals = np.zeros((2, values.size), np.int64)
+        np.add.at(totals, (labels, indices), weights)
+        self.add_counts(values, totals, np.array([len(labels), np.count_nonzero(labels)]))
+
+    def export_counts(self) -> list[np.ndarray]:
+        return [
+            self._probabilities,
+            self._totals,
+            np.array([self._row_count, self._positive_count]),
+        ]
+
+    def add_counts(self, values: Float64Array, added: np.ndarray, row_counts: np.ndarray) -> None:
+        merged = np.union1d(self._probabilities, values)
         totals = np.zeros((2, merged.size), np.int64)
         totals[:, np.searchsorted(merged, self._probabilities)] = self._totals
-        np.add.at(totals, (labels, np.searchsorted(merged, probabilities)), weights)
+        totals[:, np.searchsorted(merged, values)] += added
         self._probabilities, self._totals = merged, totals
-        self._row_count += len(labels)
-        self._positive_count += int(np.count_nonzero(labels))
+        self._row_count += int(row_counts[0])
+        self._positive_count += int(row_counts[1])
 
     @property
     def total_weight(self) -> int:

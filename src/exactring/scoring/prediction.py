@@ -1,91 +1,31 @@
 """`evaluate` and `predict`: a saved model applied to raw rows, in bounded memory."""
 
+import functools
 import logging
-from collections import deque
 from collections.abc import Callable, Iterator, Sequence
-from typing import Any, Self
+from typing import Any
 
 import numpy as np
 import pyarrow as pa
 from msgspec.structs import replace
 
-from exactring.compat.dispatch import open_input_encoder
-from exactring.datasets.package import hash_package
-from exactring.engines.parallel import OrderedPool
 from exactring.errors import InputError
-from exactring.ingest.distributions.drift import DriftError
-from exactring.ingest.encode.new_rows import EncodedRows, InputEncoder
+from exactring.ingest.encode.new_rows import RowOptions
 from exactring.ingest.options import Dialect, convert_to_builtin, normalize_name
-from exactring.ingest.sources.chunk import Column
 from exactring.ingest.sources.listing import Inputs, list_sources
-from exactring.job.spec import Job
-from exactring.saved_state.sources import Snapshot, Source
-from exactring.scoring.attribution import NO_REASON, Explainer, select_reasons
-from exactring.scoring.baseline import build_baseline
 from exactring.scoring.comparison import ScoreStream
 from exactring.scoring.evaluation import Evaluator
+from exactring.scoring.graph import MESSAGE_PREFIXES, ScoringGraph, open_scoring_engine
+from exactring.scoring.loaded_model import LoadedModel, ModelPackage, ScoredRows
 from exactring.scoring.metrics import Evaluation, Float64Array
-from exactring.scoring.saved_model import SavedModel, Scorer, quantize_snapshot
 from exactring.scoring.segments import SegmentColumns
-from exactring.scoring.training_files import are_training_files, is_known_partition
-from exactring.system.background import ThreadExecutor
-
-PROBABILITY_COLUMN = "probability"
+from exactring.scoring.tasks import pack_arrays, unpack_arrays
 
 _logger = logging.getLogger(__name__)
 
 
-def require_dataset_hash(job: Job) -> str:
-    if job.data.dataset_hash is None:
-        raise InputError("the job's data is synthetic, so it has no preprocessing for input files")
-    return job.data.dataset_hash
-
-
-def _get_column(missing_value: str) -> str:
-    return str(missing_value).rpartition("=")[0]
-
-
-class Model:
-    """A saved model with its preprocessing, in memory. It reads source only when it is created.
-
-    thread_count defaults to the usable cores. saved_model is that of source, if already loaded.
-    """
-
-    def __init__(
-        self, source: Source, thread_count: int | None = None, saved_model: SavedModel | None = None
-    ) -> None:
-        self._table_pool = OrderedPool()
-
-        def open_encoder(job: Job) -> InputEncoder:
-            dataset_hash = require_dataset_hash(job)
-            with source.open_preprocessing(job) as directory:
-                return open_input_encoder(directory, dataset_hash, self._table_pool)
-
-        def load_snapshot(snapshot: Snapshot) -> tuple[SavedModel, InputEncoder]:
-            with ThreadExecutor(1, "vocabularies") as executor:
-                encoder = executor.submit(open_encoder, snapshot.job)
-                return quantize_snapshot(snapshot), encoder.result()
-
-        if saved_model is None:
-            self._saved, self._encoder = source.read_snapshot(load_snapshot)
-        else:
-            self._saved, self._encoder = saved_model, open_encoder(saved_model.job)
-        head = self._saved.entries[-1]
-        self.step, self.weights_hash = head.step, head.weights_hash
-        package = source.read_package()
-        self.package_hash, self._training_files = hash_package(package), package.training_files
-        self.preprocessing = self._encoder.profile.preprocessing
-        self.training_histograms = self._encoder.profile.histograms
-        self.split_histograms = self._encoder.profile.split_histograms
-        self._scorer = Scorer(self._saved, thread_count)
-        self._explainer: Explainer | None = None
-
-    def __enter__(self) -> Self:
-        return self
-
-    def __exit__(self, *_: object) -> None:
-        self._table_pool.close()
-        self._scorer.close()
+class Model(LoadedModel):
+    """A saved model with its preprocessing, in memory. It can be pickled."""
 
     def predict(
         self,
@@ -117,55 +57,17 @@ class Model:
         """Return the columns probability and reason_1 to reason_K for each row. Thread-safe."""
         if reason_count < 1:
             raise InputError(f"reason_count = {reason_count} must be at least 1")
-        parts = self.tabulate_rows(
-            inputs,
+        schema = self.describe_output(reason_count)
+        options = self.build_output_options(
+            (),
             reason_count,
             dialect=dialect,
             allow_unknown=allow_unknown,
             missing_values=missing_values,
         )
-        return pa.concat_tables(
-            [self.describe_output(reason_count).empty_table(), *(table for _, table in parts)]
-        )
-
-    def describe_output(self, reason_count: int) -> pa.Schema:
-        """Return the schema of the tables of tabulate_rows."""
-        feature_count = len(self.preprocessing.list_feature_names())
-        if reason_count > feature_count:
-            raise InputError(
-                f"--reasons {reason_count} exceeds the model's {feature_count} input columns"
-            )
-        reasons = [(f"reason_{index + 1}", pa.string()) for index in range(reason_count)]
-        return pa.schema([(PROBABILITY_COLUMN, pa.float64()), *reasons])
-
-    def tabulate_rows(
-        self, inputs: Inputs, reason_count: int, key_names: Sequence[str] = (), **options: Any
-    ) -> Iterator[tuple[list[Column], pa.Table]]:
-        """Yield the columns key_names, and the table of probabilities and reason_count reasons."""
-        schema = self.describe_output(reason_count)
-        feature_names = self.preprocessing.list_feature_names() if reason_count else []
-        for (batch, columns), probabilities in self.score_rows(
-            inputs,
-            with_labels=False,
-            copied_names=[*key_names, *feature_names],
-            keeps_text_guards=True,  # an output key must join with its input row
-            **options,
-        ):
-            reasons = []
-            if reason_count:
-                spellings = pa.array([column.spelling for column in columns[len(key_names) :]])
-                attributions = self._get_explainer().compute_attributions(batch, self._scorer.pool)
-                for indices in select_reasons(attributions, reason_count).T:
-                    reasons.append(spellings.take(pa.array(indices, mask=indices == NO_REASON)))
-            yield columns[: len(key_names)], pa.table([probabilities, *reasons], schema=schema)
-
-    def _get_explainer(self) -> Explainer:
-        """Without a lock, which a fork could leave held: racing threads build equal explainers."""
-        if self._explainer is None:
-            predictor, pool = self._scorer.predictor, self._scorer.pool
-            baseline = build_baseline(predictor, self.preprocessing, self.training_histograms, pool)
-            self._explainer = Explainer(predictor, baseline)
-        return self._explainer
+        parts = self.score_rows(inputs, **options._asdict())
+        tables = (self.tabulate_scores(rows, reason_count)[1] for rows in parts)
+        return pa.concat_tables([schema.empty_table(), *tables])
 
     def evaluate(
         self,
@@ -182,95 +84,124 @@ class Model:
 
         against adds the differences from that model, under this model's label and weights.
         """
-        if weighted and not self._saved.job.data.has_weights:
-            raise InputError("weighted metrics need a run whose dataset was prepared with --weight")
-        evaluator = Evaluator(convert_to_builtin(by))
-        allow_unknown, missing_values = map(convert_to_builtin, (allow_unknown, missing_values))
-        if against is not None:  # both models read the same versions of the files
-            inputs = list_sources(inputs, _logger.warning)
-        options = dialect, allow_unknown, missing_values
-        streams = [against._stream_scores(inputs, *options, self)] if against else []
-        for (batch, columns), probabilities in self.score_rows(
+        return evaluate_model(
+            self,
             inputs,
-            with_labels=True,
-            with_weights=weighted,
-            copied_names=evaluator.column_names,
             dialect=dialect,
-            allow_unknown=self._drop_foreign_names(allow_unknown, against),
-            missing_values=self._drop_foreign_names(missing_values, against, _get_column),
-        ):
-            scores = [probabilities, *(item.take_scores(len(probabilities)) for item in streams)]
-            weights = batch.weights if weighted else np.ones_like(batch.weights)
-            evaluator.add_rows(columns, scores, batch.labels, weights)
-        for stream in streams:
-            stream.check_end()
-        metrics, curves = evaluator.compute_evaluation(self.step, self.weights_hash)
-        if against is not None:
-            metrics = replace(
-                metrics, against_step=against.step, against_weights_hash=against.weights_hash
-            )
-        return Evaluation(metrics, curves)
+            allow_unknown=allow_unknown,
+            missing_values=missing_values,
+            weighted=weighted,
+            by=by,
+            against=against,
+        )
 
-    def _stream_scores(
-        self,
-        inputs: Inputs,
-        dialect: Dialect | None,
-        allow_unknown: Sequence[str],
-        missing_values: Sequence[str],
-        evaluated: "Model",
-    ) -> ScoreStream:
-        """Score inputs as the model of --against. The evaluated model checks allow_unknown."""
-        names = self.preprocessing.list_feature_names()
-        parts = self.score_rows(
-            inputs,
+
+def predict_probabilities(
+    model: ModelPackage, inputs: Inputs, scheduler: str | None, **fields: Any
+) -> Float64Array:
+    """Return one probability for each row. fields are those of RowOptions."""
+    sources, options = list_sources(inputs, _logger.warning), RowOptions(False, **fields)
+    with open_scoring_engine([model], sources, scheduler) as engine:
+        if engine is None:
+            rows = model.load_weights().score_rows(sources, **options._asdict())
+            return np.concatenate([np.empty(0), *(probabilities for _, probabilities in rows)])
+        graph = ScoringGraph(engine, [(model, options)], sources)
+        with graph.lock_temporary_directory("predict") as directory:
+            parts = graph.run_tasks(_pack_probabilities, "predict", directory)
+    return np.concatenate([np.empty(0), *(x for part in parts for x in unpack_arrays(part))])
+
+
+def _pack_probabilities(_task_name: str, streams: Sequence[Iterator[ScoredRows]]) -> bytes:
+    return pack_arrays([probabilities for _, probabilities in streams[0]])
+
+
+def evaluate_model(
+    model: ModelPackage,
+    inputs: Inputs,
+    *,
+    dialect: Dialect | None = None,
+    allow_unknown: Sequence[str] = (),
+    missing_values: Sequence[str] = (),
+    weighted: bool = False,
+    by: SegmentColumns = None,
+    against: ModelPackage | None = None,
+    scheduler: str | None = None,
+) -> Evaluation:
+    """See Model.evaluate."""
+    if weighted and not model.job.data.has_weights:
+        raise InputError("weighted metrics need a run whose dataset was prepared with --weight")
+    evaluator = Evaluator(convert_to_builtin(by))
+    allow_unknown, missing_values = map(convert_to_builtin, (allow_unknown, missing_values))
+    sources = list_sources(inputs, _logger.warning)  # both models read these versions of the files
+    options = RowOptions(
+        with_labels=True,
+        with_weights=weighted,
+        copied_names=evaluator.column_names,
+        dialect=dialect,
+        allow_unknown=_drop_foreign_names(allow_unknown, model, against),
+        missing_values=_drop_foreign_names(missing_values, model, against, _get_column),
+    )
+    models = [(model, options)]
+    if against is not None:  # the evaluated model checks the names of allow_unknown
+        names = against.preprocessing.list_feature_names()
+        other_options = RowOptions(
             with_labels=False,
             dialect=dialect,
             allow_unknown=[name for name in allow_unknown if normalize_name(name) in names],
-            missing_values=self._drop_foreign_names(missing_values, evaluated, _get_column),
-            warn=lambda message: _logger.warning(f"--against: {message}"),
+            missing_values=_drop_foreign_names(missing_values, against, model, _get_column),
         )
-        return ScoreStream(probabilities for _, probabilities in parts)
-
-    def _drop_foreign_names(
-        self, names: Sequence[str], other: "Model | None", get_column: Callable[[str], str] = str
-    ) -> Sequence[str]:
-        """Return names without the columns that only other has."""
-        if other is None or isinstance(names, str):
-            return names
-        foreign = {*other.preprocessing.list_feature_names()}
-        foreign -= {*self.preprocessing.list_feature_names()}
-        return [name for name in names if normalize_name(get_column(name)) not in foreign]
-
-    def score_rows(
-        self, inputs: Inputs, **options: Any
-    ) -> Iterator[tuple[EncodedRows, Float64Array]]:
-        """Yield the rows with their probabilities. options are those of encode_rows."""
-        try:
-            for rows in self._encoder.encode_rows(inputs, **options):
-                yield rows, self._scorer.score_batch(rows.batch)
-        except DriftError as error:  # raised after the last row
-            dialect = options.get("dialect") or Dialect()
-            if not are_training_files(inputs, dialect, self._training_files) or any(
-                self._has_unknown_partitions(inputs, options, name) for name in error.problems
-            ):
-                raise
-            for problem in error.problems.values():
-                options.get("warn", _logger.warning)(problem)
-
-    def _has_unknown_partitions(self, inputs: Inputs, options: dict[str, Any], column: str) -> bool:
-        """Return whether column is refused for partition values that training did not have."""
-        sources = [
-            source
-            for source in list_sources(inputs, lambda _: None)
-            if column in map(normalize_name, source.partition_values)
-            and not is_known_partition(source, column, self._training_files)
-        ]
-        reading = {name: options[name] for name in options.keys() & {"dialect", "missing_values"}}
-        parts = self._encoder.encode_rows(
-            sources, with_labels=False, warn=lambda _: None, **reading
+        models.append((against, other_options))
+    count_scores = functools.partial(_count_scores, evaluator.column_names, weighted)
+    with open_scoring_engine([item for item, _ in models], sources, scheduler) as engine:
+        if engine is None:
+            streams = [
+                item.load_weights().score_rows(
+                    sources, warn=functools.partial(_logger.warning, "%s%s", prefix), **x._asdict()
+                )
+                for (item, x), prefix in zip(models, MESSAGE_PREFIXES, strict=False)
+            ]
+            parts = [count_scores("", streams)]
+        else:
+            graph = ScoringGraph(engine, models, sources)
+            with graph.lock_temporary_directory("evaluate") as directory:
+                parts = graph.run_tasks(count_scores, "evaluate", directory)
+    for part in parts:
+        evaluator.add_counts(unpack_arrays(part))
+    metrics, curves = evaluator.compute_evaluation(model.step, model.weights_hash)
+    if against is not None:
+        metrics = replace(
+            metrics, against_step=against.step, against_weights_hash=against.weights_hash
         )
-        try:
-            deque(parts if sources else (), maxlen=0)
-        except DriftError as error:
-            return column in error.problems
-        return False
+    return Evaluation(metrics, curves)
+
+
+def _count_scores(
+    by: SegmentColumns, weighted: bool, _task_name: str, streams: Sequence[Iterator[ScoredRows]]
+) -> bytes:
+    evaluator = Evaluator(by)
+    others = [ScoreStream(probabilities for _, probabilities in item) for item in streams[1:]]
+    for (batch, columns), probabilities in streams[0]:
+        scores = [probabilities, *(item.take_scores(len(probabilities)) for item in others)]
+        weights = batch.weights if weighted else np.ones_like(batch.weights)
+        evaluator.add_rows(columns, scores, batch.labels, weights)
+    for item in others:
+        item.check_end()
+    return pack_arrays(evaluator.export_counts())
+
+
+def _get_column(missing_value: str) -> str:
+    return str(missing_value).rpartition("=")[0]
+
+
+def _drop_foreign_names(
+    names: Sequence[str],
+    model: ModelPackage,
+    other: ModelPackage | None,
+    get_column: Callable[[str], str] = str,
+) -> Sequence[str]:
+    """Return names without the columns that other has and model lacks."""
+    if other is None or isinstance(names, str):
+        return names
+    foreign = {*other.preprocessing.list_feature_names()}
+    foreign -= {*model.preprocessing.list_feature_names()}
+    return [name for name in names if normalize_name(get_column(name)) not in foreign]

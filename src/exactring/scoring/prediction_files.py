@@ -1,10 +1,14 @@
 """The output file of `predict`."""
 
+import functools
+import itertools
 import logging
-from collections.abc import Sequence
-from contextlib import ExitStack
+import os
+import shutil
+from collections.abc import Iterable, Iterator, Sequence
 from decimal import Decimal
 from pathlib import Path
+from typing import Any, BinaryIO, NamedTuple
 
 import msgspec
 import pyarrow as pa
@@ -12,13 +16,23 @@ import pyarrow.compute as pc
 import pyarrow.csv
 import pyarrow.parquet
 
+from exactring.engines.engine import Engine
 from exactring.errors import InputError
+from exactring.ingest.dataset_output import (
+    get_staging_root,
+    get_temporary_root,
+    lock_work_directory,
+)
 from exactring.ingest.options import Dialect, normalize_name
 from exactring.ingest.sources.chunk import Column
 from exactring.ingest.sources.listing import list_sources, select_snapshot
 from exactring.ingest.sources.stored_fields import find_stored_fields
-from exactring.saved_state.outputs import check_output_file, spool_output_file
-from exactring.scoring.prediction import Model
+from exactring.ingest.sources.worker_paths import locate_sources
+from exactring.saved_state.outputs import check_output_file, report_write_errors, spool_output_file
+from exactring.scoring import prediction_parts
+from exactring.scoring.graph import ScoringGraph, open_scoring_engine
+from exactring.scoring.loaded_model import ModelPackage, ScoredRows
+from exactring.system.files import create_directory
 
 _logger = logging.getLogger(__name__)
 
@@ -33,8 +47,68 @@ class Prediction(msgspec.Struct, frozen=True):
     package_hash: str
 
 
+class _OutputFormat(NamedTuple):
+    model: ModelPackage
+    key_names: Sequence[str]
+    reason_count: int
+    is_csv: bool
+    stored_fields: dict[str, pa.Field]
+    key_types: Sequence[pa.DataType] | None = None  # in the first rows, if there are any
+
+    def build_schema(self) -> pa.Schema:
+        model, fields = self.model, []
+        for index, name in enumerate(self.key_names):
+            field = pa.field(name, pa.string())
+            if self.key_types and not self.is_csv:  # a Period may be only in the field's metadata
+                default = field.with_type(self.key_types[index])
+                field = self.stored_fields.get(normalize_name(name), default).with_name(name)
+            fields.append(field)
+        fields += model.describe_output(self.reason_count)
+        if self.is_csv:
+            names = _escape_formulas(pa.array([field.name for field in fields])).to_pylist()
+            fields = list(map(pa.Field.with_name, fields, names))
+        hashes = {"weights_hash": model.weights_hash, "package_hash": model.package_hash}
+        return pa.schema(fields, {"step": str(model.step), **hashes})
+
+    def open_writer(self, file: BinaryIO, has_header: bool = True) -> Any:
+        if not self.is_csv:
+            return pyarrow.parquet.ParquetWriter(file, self.build_schema())
+        options = pyarrow.csv.WriteOptions(include_header=has_header)
+        return pyarrow.csv.CSVWriter(file, self.build_schema(), write_options=options)
+
+    def write_rows(self, parts: Iterable[ScoredRows], has_header: bool, file: BinaryIO) -> int:
+        model, schema, row_count = self.model.load_weights(), self.build_schema(), 0
+        with self.open_writer(file, has_header) as writer:
+            for rows in parts:
+                columns, scores = model.tabulate_scores(rows, self.reason_count)
+                keys = [_escape_formulas(_cast_key(x)) if self.is_csv else x.cells for x in columns]
+                probabilities, *reasons = scores.columns
+                reasons = list(map(_escape_formulas, reasons)) if self.is_csv else reasons
+                arrays = [*keys, probabilities, *reasons]
+                table = pa.table(arrays, schema.names, metadata=schema.metadata)
+                writer.write_table(_match_types(table, schema, columns))
+                row_count += len(probabilities)
+        return row_count
+
+    def write_part(
+        self, directory: Path, task_name: str, streams: Sequence[Iterator[ScoredRows]]
+    ) -> bytes:
+        write_rows = functools.partial(self.write_rows, streams[0], False)
+        return prediction_parts.write_part(directory / task_name, write_rows)
+
+    def join_parts(self, paths: Iterable[Path], file: BinaryIO) -> None:
+        with self.open_writer(file) as writer:
+            for path in () if self.is_csv else paths:
+                with pyarrow.parquet.ParquetFile(path) as part:
+                    for index in range(part.num_row_groups):
+                        writer.write_table(part.read_row_group(index).cast(writer.schema))
+        for path in paths if self.is_csv else ():
+            with path.open("rb") as lines:
+                shutil.copyfileobj(lines, file)
+
+
 def write_predictions(
-    model: Model,
+    model: ModelPackage,
     input_paths: Sequence[Path],
     output_path: Path,
     *,
@@ -44,47 +118,74 @@ def write_predictions(
     snapshot: int | str | None = None,
     allow_unknown: Sequence[str] = (),
     missing_values: Sequence[str] = (),
+    scheduler: str | None = None,
 ) -> Prediction:
-    """Write key_names, the probability and reason_count reasons, in the format of the suffix."""
-    check_output_file(output_path, (".parquet", ".csv"), input_paths)
-    score_schema = model.describe_output(reason_count)
-    names = [*key_names, *score_schema.names]
+    """Write key_names, the probability and reason_count reasons, in the format of the suffix.
+
+    With scheduler, a Parquet output is a directory.
+    """
+    is_csv = output_path.suffix.lower() == ".csv"
+    is_replaceable = None if scheduler is None or is_csv else prediction_parts.has_only_parts
+    check_output_file(output_path, (".parquet", ".csv"), input_paths, is_replaceable)
+    names = [*key_names, *model.describe_output(reason_count).names]
     if len(set(map(normalize_name, names))) < len(names):
         raise InputError(f"--key would give the output a column twice: {names}")
-    is_csv, row_count = output_path.suffix.lower() == ".csv", 0
-    if is_csv:
-        names = _escape_formulas(pa.array(names)).to_pylist()
-    open_writer = pyarrow.csv.CSVWriter if is_csv else pyarrow.parquet.ParquetWriter
-    metadata = {
-        "step": str(model.step),
-        "weights_hash": model.weights_hash,
-        "package_hash": model.package_hash,
-    }
     sources = list_sources(select_snapshot(input_paths, snapshot), _logger.warning)
-    fields = {} if is_csv else find_stored_fields(sources, [*map(normalize_name, key_names)])
-    options = {"dialect": dialect, "allow_unknown": allow_unknown, "stored_fields": fields}
-    options["missing_values"] = missing_values
-    with spool_output_file(output_path) as file, ExitStack() as stack:
-        schema = None
-        for columns, scores in model.tabulate_rows(sources, reason_count, key_names, **options):
-            keys = [_escape_formulas(_cast_key(c)) if is_csv else c.cells for c in columns]
-            probabilities, *reasons = scores.columns
-            reasons = list(map(_escape_formulas, reasons)) if is_csv else reasons
-            table = pa.table([*keys, probabilities, *reasons], names, metadata=metadata)
-            if schema is None:
-                schema = table.schema
-                for index, name in enumerate(key_names):  # a Period may be only in the metadata
-                    if (field := fields.get(normalize_name(name))) is not None:
-                        schema = schema.set(index, field.with_name(name))
-                writer = stack.enter_context(open_writer(file, schema))
-            writer.write_table(_match_types(table, schema, columns))
-            row_count += len(probabilities)
-        if schema is None:
-            types = [*[pa.string()] * len(key_names), *score_schema.types]
-            stack.enter_context(
-                open_writer(file, pa.schema(zip(names, types, strict=True), metadata))
-            )
+    with open_scoring_engine([model], sources, scheduler) as engine:
+        sources = locate_sources(sources, engine) if engine else sources
+        stored_names = [] if is_csv else [*map(normalize_name, key_names)]
+        fields = find_stored_fields(sources, stored_names, engine)
+        output = _OutputFormat(model, key_names, reason_count, is_csv, fields)
+        options = model.build_output_options(
+            key_names,
+            reason_count,
+            dialect=dialect,
+            allow_unknown=allow_unknown,
+            missing_values=missing_values,
+            stored_fields=fields,
+        )
+        if engine is None:
+            with spool_output_file(output_path) as file:
+                parts = model.load_weights().score_rows(sources, **options._asdict())
+                if first := next(parts, None):
+                    types = [column.cells.type for column in first[0].copied_columns]
+                    output, parts = (
+                        output._replace(key_types=types),
+                        itertools.chain([first], parts),
+                    )
+                row_count = output.write_rows(parts, True, file)
+        else:
+            graph = ScoringGraph(engine, [(model, options)], sources)
+            with report_write_errors(output_path):
+                output = output._replace(key_types=graph.copied_types)
+                row_count = _write_in_tasks(engine, graph, output, output_path)
     return Prediction(row_count, model.step, model.weights_hash, model.package_hash)
+
+
+def _write_in_tasks(engine: Engine, graph: ScoringGraph, output: _OutputFormat, path: Path) -> int:
+    root = get_staging_root(path := path.absolute())
+    create_directory(root.parent)
+    if not os.access(root.parent, os.W_OK):  # path may be a mounted file
+        root = get_temporary_root(str(path))
+    with (
+        lock_work_directory(root),
+        prediction_parts.open_directory(engine, path, root) as directory,
+    ):
+        sizes = prediction_parts.list_part_sizes(directory)
+
+        def is_intact(content: bytes) -> bool:
+            part = prediction_parts.decode_part(content)
+            return sizes.get(part.name) == part.byte_count
+
+        write_part = functools.partial(output.write_part, directory)
+        results = graph.run_tasks(write_part, (output.reason_count, output.is_csv), root, is_intact)
+        parts = list(map(prediction_parts.decode_part, results))
+        if engine.is_distributed and not output.is_csv:
+            prediction_parts.commit_parts(engine, parts, directory, path)
+        else:
+            with spool_output_file(path) as file:
+                output.join_parts([directory / part.name for part in parts], file)
+    return sum(part.row_count for part in parts)
 
 
 def _cast_key(column: Column) -> pa.Array:

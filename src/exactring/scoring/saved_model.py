@@ -2,11 +2,11 @@
 
 from collections.abc import Iterable
 from contextlib import closing
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 
-from exactring.job.arrays import Batch
+from exactring.job.arrays import Batch, Bytes
 from exactring.job.layout import Layout
 from exactring.job.spec import Job
 from exactring.kernels.threads import ThreadPool
@@ -47,9 +47,14 @@ class Scorer:
 
     def __init__(self, model: SavedModel, thread_count: int | None = None) -> None:
         self.predictor = Predictor(model.job, model.layout, model.weights)
+        self._model, self._requested_count = model, thread_count
         self._thread_count = thread_count or count_available_cores()
         self._start_pool()
         call_after_fork(self._start_pool)
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        job, _, entries, weights = self._model
+        return _restore_scorer, (job, entries[-1], weights.storage, self._requested_count)
 
     def score_batch(self, batch: Batch) -> Float64Array:
         return compute_probabilities(self.predictor.compute_logits(batch, self.pool))
@@ -59,6 +64,14 @@ class Scorer:
 
     def _start_pool(self) -> None:
         self.pool = ThreadPool(self._thread_count)
+
+
+def _restore_scorer(
+    job: Job, head: LedgerEntry, storage: Bytes, thread_count: int | None
+) -> Scorer:
+    weights = ComputeWeights(layout := Layout(job))
+    weights.storage[:] = storage
+    return Scorer(SavedModel(job, layout, [head], weights), thread_count)
 
 
 def evaluate_batches(

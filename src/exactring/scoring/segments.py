@@ -30,15 +30,17 @@ class SegmentTable(Generic[Accumulator]):
 
     def split_rows(self, columns: Sequence[Column]) -> Iterator[tuple[Accumulator, Int64Array]]:
         """Yield each segment's accumulator and rows. columns are those of column_names."""
-        for column, accumulators in zip(columns, self._accumulators, strict=True):
+        for name, column in zip(self.column_names, columns, strict=True):
             texts, codes = encode_texts(column)
             order = np.argsort(codes, kind="stable")
             for rows in np.split(order, np.flatnonzero(np.diff(codes[order])) + 1):
-                yield accumulators[texts[int(codes[rows[0]])].as_py() or None], rows
-                if len(accumulators) > MAX_SEGMENT_COUNT:
-                    raise InputError(
-                        f"--by {column.spelling}: the column has over {MAX_SEGMENT_COUNT} values"
-                    )
+                yield self.get_accumulator(name, texts[int(codes[rows[0]])].as_py() or None), rows
+
+    def get_accumulator(self, column_name: str, value: str | None) -> Accumulator:
+        accumulators = self._accumulators[self.column_names.index(column_name)]
+        if len(accumulators) >= MAX_SEGMENT_COUNT and value not in accumulators:
+            raise InputError(f"--by {column_name}: the column has over {MAX_SEGMENT_COUNT} values")
+        return accumulators[value]
 
     def list_segments(self) -> Iterator[tuple[str, str | None, Accumulator]]:
         """Yield column, value and accumulator, by column and value with the missing one last."""

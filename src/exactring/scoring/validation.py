@@ -27,8 +27,8 @@ from exactring.job.hashes import hash_job
 from exactring.job.spec import Job
 from exactring.saved_state.best_checkpoint import BestCheckpoint, BestRecord
 from exactring.saved_state.sources import ClusterSource
+from exactring.scoring.loaded_model import require_dataset_hash
 from exactring.scoring.metrics import Metrics
-from exactring.scoring.prediction import require_dataset_hash
 from exactring.scoring.saved_model import evaluate_batches, quantize_snapshot
 from exactring.storage.blob_store import write_verified
 from exactring.storage.commit_record import History

@@ -24,8 +24,9 @@ from exactring.job.spec import Job
 from exactring.numerics.sampling.excluded_records import collect_excluded_records
 from exactring.object_store import parse_path
 from exactring.saved_state.sources import BundleSource, Source, open_saved_run
+from exactring.scoring.loaded_model import require_dataset_hash
 from exactring.scoring.metrics import Curves, Evaluation, Metrics
-from exactring.scoring.prediction import Model, require_dataset_hash
+from exactring.scoring.prediction import Model
 from exactring.scoring.saved_model import SavedModel, evaluate_batches, load_model
 from exactring.scoring.validation import VALIDATION_EVENT, VALIDATION_STARTED_EVENT
 from exactring.storage.ledger.entry import LedgerEntry, find_broken_link

@@ -1,6 +1,6 @@
 """New rows for a model of formats 1 to 3, read as its training files were."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator
 from pathlib import Path
 
 import msgspec
@@ -21,8 +21,8 @@ from exactring.ingest.encode.encoder import (
 )
 from exactring.ingest.encode.new_rows import InputEncoder
 from exactring.ingest.features import Features
+from exactring.ingest.plan.read_plan import ReadPlan
 from exactring.ingest.sources.chunk import Chunk
-from exactring.ingest.sources.listing import Source
 from exactring.ingest.sources.request import ReadRequest
 from exactring.ingest.values.key_shapes import UNAMBIGUOUS_SHAPES
 
@@ -39,6 +39,8 @@ def _fix_text_marks(notation: StoredNotation, preprocessing: Preprocessing) -> S
 
 
 class FrozenInputEncoder(InputEncoder):
+    reads_splits = False
+
     def __init__(
         self, directory: Path, manifest: Manifest, schema: StoredSchema, pool: OrderedPool
     ) -> None:
@@ -50,10 +52,9 @@ class FrozenInputEncoder(InputEncoder):
         )
         super().__init__(directory, manifest, schema, pool)
 
-    def _read_chunks(
-        self, sources: Sequence[Source], request: ReadRequest, rules: ValueRules, weight: str | None
-    ) -> Iterator[Chunk]:
-        reader = TableReader(sources, request, self._pool, self._notation)
+    def _read_chunks(self, plan: ReadPlan, request: ReadRequest) -> Iterator[Chunk]:
+        rules, weight = plan.rules, plan.weight
+        reader = TableReader(plan.sources, request, self._pool, self._notation)
         reader.notations.missing_values = rules.missing_values
         kinds = get_feature_kinds(self._preprocessing)
         reader.notations.set_kinds(kinds if weight is None else kinds | {weight: "number"})

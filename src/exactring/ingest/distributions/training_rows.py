@@ -38,6 +38,14 @@ class TrainingRowsCheck:
             self._counts += histograms.counts
             self._row_count += len(batch.labels)
 
+    def export_counts(self) -> list[np.ndarray]:
+        return [self._counts, np.asarray(self._row_count)]
+
+    def add_counts(self, counts: np.ndarray, row_count: np.ndarray) -> None:
+        """Add the rows of another check. Not thread-safe."""
+        self._counts += counts
+        self._row_count += int(row_count)
+
     def report_findings(self, drift_check: DriftCheck, warn: Warn) -> None:
         """Like drift_check.report_findings, but never refuse the rows of training."""
         if not self._is_training_input():

@@ -61,7 +61,7 @@ class Encoder:
         self._hashed_names = build_text_array(names) if are_hashed else None
         self._aliases = None if are_hashed or drift_check is None else _build_aliases(vocabularies)
 
-    def replace_check(self, drift_check: DriftCheck) -> "Encoder":
+    def replace_check(self, drift_check: DriftCheck | None) -> "Encoder":
         """Return an encoder with the same tables that adds its rows to drift_check."""
         encoder = copy.copy(self)
         encoder._drift_check = drift_check

@@ -6,12 +6,14 @@ import functools
 import logging
 from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import msgspec
+import numpy as np
 import pyarrow as pa
 
 from exactring.datasets.manifest import (
+    ColumnKind,
     Manifest,
     ValueRules,
 )
@@ -27,7 +29,8 @@ from exactring.ingest.encode.encoder import (
 from exactring.ingest.features import FeatureParser, Features
 from exactring.ingest.fit.diagnosis import build_scoring_error
 from exactring.ingest.options import Dialect, PrepareOptions, convert_to_builtin, normalize_name
-from exactring.ingest.plan.new_input import read_input, refuse_ambiguous_categories
+from exactring.ingest.plan.new_input import plan_input, read_input, refuse_ambiguous_categories
+from exactring.ingest.plan.read_plan import ReadPlan
 from exactring.ingest.single_row import SingleRowParser
 from exactring.ingest.sources.chunk import CellError, Chunk, Column
 from exactring.ingest.sources.listing import Inputs, Source, Warn, list_sources
@@ -46,14 +49,37 @@ class EncodedRows(NamedTuple):
     copied_columns: list[Column]  # as in the input
 
 
+class RowOptions(NamedTuple):
+    """Only the features and the columns that these options name are read."""
+
+    with_labels: bool
+    with_weights: bool = False  # otherwise weights are 1
+    copied_names: Sequence[str] = ()
+    keeps_text_guards: bool = False
+    # A result of find_stored_fields, whose columns are copied in those types
+    stored_fields: Mapping[str, pa.Field] | None = None
+    dialect: Dialect | None = None
+    allow_unknown: Sequence[str] | None = ()  # never refused by DriftCheck; None is all features
+    missing_values: Sequence[str] = ()  # as in PrepareOptions, besides those of training
+    key_kinds: dict[str, ColumnKind] | None = None  # of other columns whose cells are parsed
+
+
 class InputEncoder:
     """Encodes new rows with the preprocessing in directory, which is loaded once. Thread-safe.
 
-    directory holds the package of manifest.
+    directory holds the package of manifest. Without loads_vocabularies, it can only plan an input
+    and check its counts.
     """
 
+    reads_splits = True
+
     def __init__(
-        self, directory: Path, manifest: Manifest, schema: StoredSchema, pool: OrderedPool
+        self,
+        directory: Path,
+        manifest: Manifest,
+        schema: StoredSchema,
+        pool: OrderedPool,
+        loads_vocabularies: bool = True,
     ) -> None:
         preprocessing = self._preprocessing = manifest.preprocessing
         self._pool, self._schema = pool, schema
@@ -61,92 +87,32 @@ class InputEncoder:
         self.profile = TrainingProfile(manifest, read_histograms(directory, manifest))
         # A run's preprocessing has no bitmap. With one, only `Model` recognizes the source files.
         self._excluded = ExcludedRecords(manifest.record_count, manifest.excluded_ranges)
-        self._encoder = load_encoder(
-            preprocessing,
-            manifest.format_version,
-            directory,
-            pool,
-            DriftCheck(self.profile, None),
-        )
+        if loads_vocabularies:
+            check = DriftCheck(self.profile, None)
+            encoder = load_encoder(preprocessing, manifest.format_version, directory, pool, check)
+            self._encoder = encoder.replace_check(None)
         self._parser = self._build_parser(self._rules)
         self._row_parser = SingleRowParser(preprocessing, self._rules, schema)
 
     def encode_rows(
-        self,
-        inputs: Inputs,
-        *,
-        with_labels: bool,
-        with_weights: bool = False,
-        copied_names: Sequence[str] = (),
-        keeps_text_guards: bool = False,
-        stored_fields: Mapping[str, pa.Field] | None = None,
-        dialect: Dialect | None = None,
-        warn: Warn = _logger.warning,
-        allow_unknown: Sequence[str] | None = (),
-        missing_values: Sequence[str] = (),
+        self, inputs: Inputs, *, warn: Warn = _logger.warning, **fields: Any
     ) -> Iterator[EncodedRows]:
-        """Yield the rows of inputs in order, in bounded memory.
+        """Yield the rows of inputs in order, in bounded memory. fields are those of RowOptions.
 
-        Only the features and copied_names are read, the label if with_labels is true, and the
-        weight if with_weights is true; otherwise weights are 1. After the last row, it raises
-        InputError if DriftCheck refuses a column outside allow_unknown. None allows every feature.
-        stored_fields is a result of find_stored_fields, whose columns are copied in those types.
-        missing_values, as in PrepareOptions, apply besides those of training.
+        After the last row, it raises InputError if DriftCheck refuses a column.
         """
-        preprocessing, rules, parser = self._preprocessing, self._rules, self._parser
-        if missing_values := convert_to_builtin(missing_values):
-            rules = self._add_missing_values(missing_values, copied_names)
-            parser = self._build_parser(rules)
-        drift_check = DriftCheck(self.profile, allow_unknown)
-        encoder = self._encoder.replace_check(drift_check)
-        is_plain = not (with_labels or with_weights or copied_names or dialect or missing_values)
+        options = RowOptions(**fields)
+        is_plain = not (options.with_labels or options.with_weights or options.copied_names)
+        is_plain &= not (options.dialect or convert_to_builtin(options.missing_values))
         if is_plain and (features := self._row_parser.parse_input(inputs)):
-            yield EncodedRows(encoder.encode_features(features), [])
-            drift_check.report_findings(warn)
+            check = DriftCheck(self.profile, options.allow_unknown)
+            yield EncodedRows(self._encoder.replace_check(check).encode_features(features), [])
+            check.report_findings(warn)
             return
-        label = [preprocessing.label] if with_labels else []
-        weight = [preprocessing.weight] if with_weights and preprocessing.weight is not None else []
-        request = ReadRequest(
-            required_columns=[*label, *weight, *preprocessing.list_feature_names(), *copied_names],
-            ignored_columns=None,
-            label=preprocessing.label if with_labels else None,
-            dialect=dialect or Dialect(),
-            warn=functools.cache(warn),  # each message once
-            missing_values=rules.missing_values,
-        )
-
-        training_check = TrainingRowsCheck(self.profile, self._excluded)
-
-        def encode_chunk(chunk: Chunk) -> EncodedRows:
-            chunk.refuse_footer()
-            features = self._check_categories(parser.parse_chunk(chunk), chunk, rules, request)
-            batch = encoder.encode_features(features)
-            training_check.add_rows(chunk.first_index, batch)
-            for name in label:
-                column = chunk.get_column(name, rules)
-                batch.labels[:], _ = parse_labels(
-                    column,
-                    preprocessing.positive_labels,
-                    drift_check.negative_labels,
-                    drift_check.distinct_labels,
-                )
-            for name in weight:
-                batch.weights[:] = parse_weights(chunk.get_column(name, rules))
-            names = map(normalize_name, copied_names)
-            notation = copy.copy(chunk.notation)
-            notation.removes_text_guards &= not keeps_text_guards
-            raw_chunk = dataclasses.replace(chunk, notation=notation)
-            columns = [_copy_column(raw_chunk, name, rules, stored_fields or {}) for name in names]
-            return EncodedRows(batch, columns)
-
-        chunks = self._read_chunks(
-            list_sources(inputs, warn), request, rules, next(iter(weight), None)
-        )
-        try:
-            yield from self._pool.map_items(encode_chunk, chunks)
-        except CellError as error:
-            raise build_scoring_error(error) from error
-        training_check.report_findings(drift_check, warn)
+        encoder = ChunkEncoder(self, options, warn)
+        chunks = self._read_chunks(encoder.plan_input(list_sources(inputs, warn)), encoder.request)
+        yield from self._pool.map_items(encoder.encode_chunk, chunks)
+        encoder.report_findings(warn)
 
     def _build_parser(self, rules: ValueRules) -> FeatureParser:
         return FeatureParser(
@@ -168,10 +134,8 @@ class InputEncoder:
         missing_values = sorted({*self._rules.missing_values, *added.missing_values})
         return msgspec.structs.replace(self._rules, missing_values=tuple(missing_values))
 
-    def _read_chunks(
-        self, sources: Sequence[Source], request: ReadRequest, rules: ValueRules, weight: str | None
-    ) -> Iterator[Chunk]:
-        return read_input(sources, request, rules, self._schema, weight, self._pool)
+    def _read_chunks(self, plan: ReadPlan, request: ReadRequest) -> Iterator[Chunk]:
+        return read_input(plan, request, self._pool)
 
     def _check_categories(
         self, features: Features, chunk: Chunk, rules: ValueRules, request: ReadRequest
@@ -180,6 +144,80 @@ class InputEncoder:
         names = self._parser.categorical_names
         refuse_ambiguous_categories(chunk, names, rules, self._encoder.find_categories)
         return features
+
+
+class ChunkEncoder:
+    """Encodes the chunks of one input, and counts them for its drift checks."""
+
+    def __init__(
+        self, model: InputEncoder, options: RowOptions, warn: Warn = _logger.warning
+    ) -> None:
+        self._model, self._options = model, options
+        self._rules, self._parser, stored = model._rules, model._parser, model._preprocessing
+        if missing_values := convert_to_builtin(options.missing_values):
+            self._rules = model._add_missing_values(missing_values, options.copied_names)
+            self._parser = model._build_parser(self._rules)
+        self._drift_check = DriftCheck(model.profile, options.allow_unknown)
+        self._training_check = TrainingRowsCheck(model.profile, model._excluded)
+        self._label = stored.label if options.with_labels else None
+        self._weight = stored.weight if options.with_weights else None
+        targets = (name for name in (self._label, self._weight) if name is not None)
+        self.request = ReadRequest(
+            required_columns=[*targets, *stored.list_feature_names(), *options.copied_names],
+            ignored_columns=None,
+            label=self._label,
+            dialect=options.dialect or Dialect(),
+            warn=functools.cache(warn),  # each message once
+            missing_values=self._rules.missing_values,
+        )
+
+    def plan_input(self, sources: Sequence[Source]) -> ReadPlan:
+        schema, kinds = self._model._schema, self._options.key_kinds
+        return plan_input(sources, self.request, self._rules, schema, self._weight, kinds)
+
+    def encode_chunk(self, chunk: Chunk) -> EncodedRows:
+        """Thread-safe."""
+        try:
+            return EncodedRows(self._encode_records(chunk), self.copy_columns(chunk))
+        except CellError as error:
+            raise build_scoring_error(error) from error
+
+    def copy_columns(self, chunk: Chunk) -> list[Column]:
+        options, notation = self._options, copy.copy(chunk.notation)
+        notation.removes_text_guards &= not options.keeps_text_guards
+        raw_chunk, fields = dataclasses.replace(chunk, notation=notation), options.stored_fields
+        names = map(normalize_name, options.copied_names)
+        return [_copy_column(raw_chunk, name, self._rules, fields or {}) for name in names]
+
+    def export_counts(self) -> list[np.ndarray]:
+        return [*self._training_check.export_counts(), *self._drift_check.export_counts()]
+
+    def add_counts(self, exported: Sequence[np.ndarray]) -> None:
+        """Add the rows of another encoder with the same options."""
+        self._training_check.add_counts(*exported[:2])
+        self._drift_check.add_counts(exported[2:])
+
+    def report_findings(self, warn: Warn) -> None:
+        """Raises DriftError for the columns that the checks refuse."""
+        self._training_check.report_findings(self._drift_check, warn)
+
+    def _encode_records(self, chunk: Chunk) -> Batch:
+        model, rules, check = self._model, self._rules, self._drift_check
+        chunk.refuse_footer()
+        features = self._parser.parse_chunk(chunk)
+        features = model._check_categories(features, chunk, rules, self.request)
+        batch = model._encoder.replace_check(check).encode_features(features)
+        self._training_check.add_rows(chunk.first_index, batch)
+        if self._label is not None:
+            batch.labels[:], _ = parse_labels(
+                chunk.get_column(self._label, rules),
+                model._preprocessing.positive_labels,
+                check.negative_labels,
+                check.distinct_labels,
+            )
+        if self._weight is not None:
+            batch.weights[:] = parse_weights(chunk.get_column(self._weight, rules))
+        return batch
 
 
 def _copy_column(

@@ -19,7 +19,7 @@ from exactring.engines.engine import Engine, count_task_threads
 from exactring.engines.parallel import OrderedPool
 from exactring.errors import InputError
 from exactring.ingest.options import Dialect, normalize_name
-from exactring.ingest.plan.new_input import read_input
+from exactring.ingest.plan.new_input import plan_input, read_input
 from exactring.ingest.sources.arrow_types import has_text_type
 from exactring.ingest.sources.cell_hashes import (
     CellHasher,
@@ -129,7 +129,8 @@ def _read_chunks(
     # As a key of numbers, each column shows its own decimal mark and order of day and month.
     kinds: dict[str, ColumnKind] = dict.fromkeys([normalize_name(reading.label), *names], "number")
     with OrderedPool(1 if max_row_count <= _HEAD_ROW_COUNT else count_task_threads()) as pool:
-        yield from read_input([source], request, ValueRules(), StoredSchema(), None, pool, kinds)
+        plan = plan_input([source], request, ValueRules(), StoredSchema(), None, kinds)
+        yield from read_input(plan, request, pool)
 
 
 def _find_equal_rows(

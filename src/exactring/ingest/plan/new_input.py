@@ -41,20 +41,16 @@ from exactring.job.arrays import Int32Array
 FindCategories = Callable[[pa.Array, Int32Array], Int32Array]
 
 
-def read_input(
+def plan_input(
     sources: Sequence[Source],
     request: ReadRequest,
     rules: ValueRules,
     stored: StoredSchema,
     weight: str | None,
-    pool: OrderedPool,
     key_kinds: dict[str, ColumnKind] | None = None,
-) -> Iterator[Chunk]:
-    """Yield the non-empty chunks of sources in order, with their global indices and notation.
-
-    key_kinds has the other columns whose cells the caller parses.
-    """
-    plan = ReadPlan(
+) -> ReadPlan:
+    """key_kinds has the other columns whose cells the caller parses."""
+    return ReadPlan(
         sources=tuple(sources),
         dialect=request.dialect,
         rules=rules,
@@ -66,7 +62,12 @@ def read_input(
         feature_kinds=stored.feature_kinds,
         key_kinds=key_kinds or {},
     )
-    request = replace_fields(request, converts_periods=stored.converts_periods)
+
+
+def read_input(plan: ReadPlan, request: ReadRequest, pool: OrderedPool) -> Iterator[Chunk]:
+    """Yield the non-empty chunks of plan_input in order, with their global indices and notation."""
+    sources = plan.sources
+    request = replace_fields(request, converts_periods=plan.stored.converts_periods)
     decider, currencies = NotationDecider(plan), dict[str, set[str]]()
     ahead, empty_indices = None, {*range(len(sources))}
     for chunk, evidence in _read_evidence(plan, request, decider, 0, pool):

@@ -1,11 +1,12 @@
 """The Parquet types that a reader converts, but that a copy of their column must keep."""
 
-import operator
+import itertools
 from collections import defaultdict
 from collections.abc import Collection, Sequence
 
 import pyarrow as pa
 
+from exactring.engines.engine import Engine
 from exactring.ingest.options import normalize_name
 from exactring.ingest.sources.arrow_types import is_byte_type
 from exactring.ingest.sources.listing import Source
@@ -13,16 +14,20 @@ from exactring.ingest.sources.source_reader import get_reader
 from exactring.ingest.values.periods import get_period_frequency
 
 _TIME_UNITS = "s", "ms", "us", "ns"
+_BATCH_SIZE = 8  # footers that one task reads
 
 
-def find_stored_fields(sources: Sequence[Source], names: Collection[str]) -> dict[str, pa.Field]:
+def find_stored_fields(
+    sources: Sequence[Source], names: Collection[str], engine: Engine | None = None
+) -> dict[str, pa.Field]:
     """Return the field of each of the normalized names that has one such type in all sources."""
     readers = [read for source in sources if (read := get_reader(source).read_schema)]
     if not names or len(readers) < len(sources):
         return {}
     fields = defaultdict[str, list[pa.Field]](list)
-    for schema in filter(None, map(operator.call, readers, sources)):
-        by_name = {normalize_name(field.name): field for field in schema}
+    calls = [(sources[x : x + _BATCH_SIZE], names) for x in range(0, len(sources), _BATCH_SIZE)]
+    parts = engine.map_tasks(_read_fields, calls) if engine else [_read_fields(sources, names)]
+    for by_name in itertools.chain.from_iterable(parts):
         for name in names:
             field = by_name.get(name, pa.field(name, pa.string()))  # a partition value is text
             if pa.types.is_dictionary(field.type):
@@ -31,6 +36,15 @@ def find_stored_fields(sources: Sequence[Source], names: Collection[str]) -> dic
                 fields[name].append(field.with_nullable(True))
     merged = {name: _merge_fields(items) for name, items in fields.items()}
     return {name: field for name, field in merged.items() if field is not None}
+
+
+def _read_fields(sources: Sequence[Source], names: Collection[str]) -> list[dict[str, pa.Field]]:
+    """Return the fields of names in each source that has rows."""
+    schemas = (read(source) for source in sources if (read := get_reader(source).read_schema))
+    return [
+        {name: field for field in schema if (name := normalize_name(field.name)) in names}
+        for schema in filter(None, schemas)
+    ]
 
 
 def _merge_fields(fields: Sequence[pa.Field]) -> pa.Field | None:
