@@ -26,7 +26,7 @@ from exactring.cluster.settings import RunOptions
 from exactring.cluster.status import Status, check_final_status
 from exactring.compat.dispatch import prepare_dataset
 from exactring.errors import InputError, MismatchError
-from exactring.ingest.options import Dialect, PrepareOptions, convert_to_builtin
+from exactring.ingest.options import ColumnFilter, Dialect, PrepareOptions, convert_to_builtin
 from exactring.ingest.prepare import PrepareResult
 from exactring.ingest.sources.listing import Inputs, select_snapshot
 from exactring.object_store import parse_path
@@ -36,6 +36,7 @@ from exactring.scoring import prediction_files
 from exactring.scoring.loaded_model import ModelPackage, open_model
 from exactring.scoring.metrics import Metrics
 from exactring.scoring.prediction import Model, evaluate_model, predict_probabilities
+from exactring.scoring.requirements import check_requirements, parse_requirements
 from exactring.system.decimal_contexts import build_context
 from exactring.tuning.job_writer import InitResult, write_job_file
 from exactring.tuning.next_job import write_next_job_file
@@ -247,19 +248,25 @@ def evaluate(
     by: str | Sequence[str] | None = None,
     step: Step = None,
     against: PathName | None = None,
+    against_column: str | None = None,
+    excluded_filters: Sequence[ColumnFilter] = (),
+    excluded_rows: Sequence[tuple[int, int]] = (),
+    require: str | Sequence[str] = (),
     scheduler: str | None = None,
 ) -> Metrics:
     """Return the saved model's metrics on labelled rows. run may also be a bundle.
 
     against is another run or bundle, whose model is compared with this one on the same rows.
+    Raises MismatchError if a condition of require, such as "auc>=0.8", fails.
     """
+    requirements = parse_requirements(require, (against, against_column) != (None, None))
     with (
         _open_model(run, step, credentials, scheduler) as model,
         nullcontext()
         if against is None
         else _open_model(against, None, credentials, scheduler) as other,
     ):
-        return evaluate_model(
+        metrics = evaluate_model(
             model,
             select_snapshot(inputs, snapshot),
             dialect=dialect,
@@ -268,8 +275,13 @@ def evaluate(
             weighted=weighted,
             by=by,
             against=other,
+            against_column=against_column,
+            excluded_filters=excluded_filters,
+            excluded_rows=excluded_rows,
             scheduler=scheduler,
         ).metrics
+    check_requirements(requirements, metrics)
+    return metrics
 
 
 @_use_default_decimal_context()

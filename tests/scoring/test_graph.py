@@ -20,23 +20,9 @@ from tests.support.audit.rebuild import build_bundle, write_rows
 from tests.support.commands import run_command
 from tests.support.dask_clusters import DaskCluster
 from tests.support.s3_server import BUCKET, S3Server, requires_s3
+from tests.support.scoring import FILE_ROW_COUNT, JOB, build_rows, use_small_tasks
 
-JOB = 'steps = 20\nglobal_batch_size = 64\ndata.path = "dataset"\nmodel.hidden_sizes = [8]\n'
-FILE_COUNT, FILE_ROW_COUNT = 6, 120
-
-
-def build_rows(seed, row_count=FILE_ROW_COUNT):
-    generator = np.random.default_rng(seed)
-    income = generator.integers(400, 9000, row_count) / 4
-    return pa.table(
-        {
-            "id": np.arange(row_count) + 1000 * seed,
-            "income": income,
-            "region": generator.choice(["north", "south", "east"], row_count),
-            "note": ["none"] * row_count,
-            "default": (income < generator.integers(0, 2000, row_count)).astype(np.int8),
-        }
-    )
+FILE_COUNT = 6
 
 
 @pytest.fixture(scope="module")
@@ -57,12 +43,6 @@ def inputs(tmp_path_factory):
 def cluster(tmp_path_factory):
     with DaskCluster(tmp_path_factory.mktemp("dask"), 2) as running:
         yield running
-
-
-def use_small_tasks(monkeypatch):
-    monkeypatch.setattr(graph, "MIN_GRAPH_BYTES", 0)
-    monkeypatch.setattr(graph, "MIN_TASK_ROW_COUNT", 1)
-    monkeypatch.setattr("exactring.engines.task_runner.MAX_INTERVAL_S", 0)
 
 
 def record_outcome(caplog, function, *arguments, **options):

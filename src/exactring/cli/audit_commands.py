@@ -15,12 +15,18 @@ from exactring.cli.data_commands import (
     ColumnNamesOption,
     DecimalMarkOption,
     EncodingOption,
+    ExcludeFileOption,
+    ExcludeRangeOption,
+    ExcludeRowsOption,
+    ExcludeValueOption,
     FooterRowsOption,
     HeaderRowsOption,
     MissingValueOption,
     SeparatorOption,
     SnapshotOption,
     build_dialect,
+    parse_filters,
+    parse_row_range,
 )
 from exactring.cli.output import print_json, print_result, print_table
 from exactring.errors import ExactringError, MismatchError
@@ -212,6 +218,24 @@ def run_evaluate(
         str | None,
         Option("--against", metavar="RUN", help="Also the differences from this run's model."),
     ] = None,
+    against_column: Annotated[
+        str | None,
+        Option(
+            "--against-column", metavar="COLUMN", help="The same for probabilities in the input."
+        ),
+    ] = None,
+    conditions: Annotated[
+        list[str] | None,
+        Option(
+            "--require",
+            metavar="CONDITION",
+            help="Exit with 4 unless, say, 'auc>=0.8'; repeatable.",
+        ),
+    ] = None,
+    exclude_rows: ExcludeRowsOption = None,
+    exclude_value: ExcludeValueOption = None,
+    exclude_file: ExcludeFileOption = None,
+    exclude_range: ExcludeRangeOption = None,
     step: options.StepOption = None,
     thread_count: ScoringThreadsOption = None,
     separator: SeparatorOption = None,
@@ -231,7 +255,10 @@ def run_evaluate(
     from exactring.ingest.sources.listing import select_snapshot
     from exactring.scoring.loaded_model import open_model
     from exactring.scoring.prediction import evaluate_model
+    from exactring.scoring.requirements import check_requirements, parse_requirements
 
+    requirements = parse_requirements(conditions or (), (against, against_column) != (None, None))
+    filters = list(parse_filters(exclude_value, exclude_file, exclude_range, removes_quotes=True))
     dialect = build_dialect(
         separator, decimal_mark, header_rows, encoding, column_names, footer_rows
     )
@@ -250,9 +277,13 @@ def run_evaluate(
             weighted=is_weighted,
             by=segment_columns,
             against=other,
+            against_column=against_column,
+            excluded_filters=filters,
+            excluded_rows=[parse_row_range(text) for text in exclude_rows or ()],
             scheduler=scheduler,
         )
     (print_json if as_json else _print_metrics)(metrics)
+    check_requirements(requirements, metrics)
 
 
 def _print_metrics(metrics: "Metrics") -> None:

@@ -55,6 +55,18 @@ EncodingOption = Annotated[str, _declare_option("--encoding", "NAME", "CSV text 
 ColumnNamesOption = Annotated[
     str | None, _declare_option("--column-names", "NAME,...", "For CSV without a header row.")
 ]
+ExcludeRowsOption = Annotated[
+    Texts, _declare_option("--exclude-rows", "START:STOP", "Exclude a half-open index range.")
+]
+ExcludeValueOption = Annotated[
+    Texts, _declare_option("--exclude-value", "COLUMN=VALUE", "Exclude rows with the value.")
+]
+ExcludeFileOption = Annotated[
+    Texts, _declare_option("--exclude-file", "COLUMN=FILE", "The same, one value per line.")
+]
+ExcludeRangeOption = Annotated[
+    Texts, _declare_option("--exclude-range", "COLUMN=MIN..MAX", "Exclude an inclusive range.")
+]
 MissingValueOption = Annotated[
     Texts, _declare_option("--missing-value", "[COLUMN=]VALUE", "A code for missing.")
 ]
@@ -132,18 +144,10 @@ def run_prepare(
     max_categories: Annotated[
         int, _declare_option("--max-categories", "N", "Keys kept per column.")
     ] = DEFAULT_MAX_CATEGORIES,
-    exclude_rows: Annotated[
-        Texts, _declare_option("--exclude-rows", "START:STOP", "Exclude a half-open index range.")
-    ] = None,
-    exclude_value: Annotated[
-        Texts, _declare_option("--exclude-value", "COLUMN=VALUE", "Exclude rows with the value.")
-    ] = None,
-    exclude_file: Annotated[
-        Texts, _declare_option("--exclude-file", "COLUMN=FILE", "The same, one value per line.")
-    ] = None,
-    exclude_range: Annotated[
-        Texts, _declare_option("--exclude-range", "COLUMN=MIN..MAX", "Exclude an inclusive range.")
-    ] = None,
+    exclude_rows: ExcludeRowsOption = None,
+    exclude_value: ExcludeValueOption = None,
+    exclude_file: ExcludeFileOption = None,
+    exclude_range: ExcludeRangeOption = None,
     preprocessing: Annotated[
         Path | None,
         _declare_option("--preprocessing", "DIR", "Reuse a dataset's or bundle's features."),
@@ -186,7 +190,7 @@ def run_prepare(
     removes_quotes = unquotes_exclusion_files(
         reader_version, format_version, preprocessing is not None
     )
-    filters = _parse_filters(exclude_value, exclude_file, exclude_range, removes_quotes)
+    filters = parse_filters(exclude_value, exclude_file, exclude_range, removes_quotes)
     options = PrepareOptions(
         label=_read_stored_label(preprocessing) if label is None else label,
         positive_labels=positive_label or (),
@@ -205,7 +209,7 @@ def run_prepare(
         allow_unmatched=allow_unmatched or (),
         min_category_count=min_category_count,
         max_categories=max_categories,
-        excluded_rows=[_parse_row_range(text) for text in exclude_rows or ()],
+        excluded_rows=[parse_row_range(text) for text in exclude_rows or ()],
         excluded_filters=list(filters),
         preprocessing=preprocessing,
         lifted_exclusions=lift_exclusion or (),
@@ -265,7 +269,7 @@ def _read_stored_label(preprocessing: Path | None) -> str:
     return ParentFiles(parse_path(preprocessing)).preprocessing.label
 
 
-def _parse_row_range(text: str) -> tuple[int, int]:
+def parse_row_range(text: str) -> tuple[int, int]:
     try:
         start, stop = map(int, text.split(":"))
     except ValueError:
@@ -273,7 +277,7 @@ def _parse_row_range(text: str) -> tuple[int, int]:
     return start, stop
 
 
-def _parse_filters(
+def parse_filters(
     values: Texts, files: Texts, ranges: Texts, removes_quotes: bool
 ) -> Iterator[ColumnFilter]:
     for column, value in _split_assignments("--exclude-value", values):

@@ -6,12 +6,15 @@ its measured coverage.
 """
 
 import math
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from statistics import NormalDist
 
 import numpy as np
 
 from exactring.errors import InputError
+from exactring.ingest.fit.diagnosis import build_scoring_error
+from exactring.ingest.sources.chunk import CellError, Column
+from exactring.ingest.values.numbers import parse_numbers
 from exactring.job.arrays import Bytes, Int32Array, Int64Array
 from exactring.numerics.model.formats import LOGIT_LIMIT
 from exactring.numerics.model.inference import compute_probabilities
@@ -21,21 +24,31 @@ CONFIDENCE_LEVEL = 0.95
 
 _QUANTILE = NormalDist().inv_cdf((1 + CONFIDENCE_LEVEL) / 2)
 _PROBABILITIES = compute_probabilities(np.arange(-LOGIT_LIMIT, LOGIT_LIMIT + 1, dtype=np.int32))
-_CELL_SHAPE = 2, len(_PROBABILITIES), len(_PROBABILITIES)  # label, and each model's score
+_MIDPOINTS = np.sqrt(_PROBABILITIES[1:] * _PROBABILITIES[:-1])
+# The label, the model's score, and the other score. The last is an index of _PROBABILITIES, or for
+# another probability, its log odds in steps of 1 / _CODE_SCALE plus _CODE_OFFSET.
+_CELL_SHAPE = 2, len(_PROBABILITIES), 1 << 48
+_CODE_SCALE, _CODE_OFFSET = 2.0**40, 1 << 47
+_EPSILON = np.finfo(np.float64).eps  # keeps the log loss of 0 and 1 finite
+MAX_EXACT_ROW_COUNT = 1 << 20  # with more, scores are rounded to the model's, which bounds memory
 _MIN_MERGED_COUNT = 1 << 12
 
 
 class PairHistogram:
     """The sums of weights, and of their squares, for each label and pair of scores that occurs."""
 
-    def __init__(self) -> None:
+    def __init__(self, is_rounded: Callable[[], bool] = bool) -> None:
+        """Once is_rounded(), all other scores become the nearest of _PROBABILITIES."""
         # Each part has the rows cell, weight and squared weight. The first has distinct cells.
         self._parts: list[Int64Array] = [np.empty((3, 0), np.int64)]
-        self._pending_count = 0
+        self._pending_count, self._is_rounded = 0, is_rounded
 
     def add_rows(self, probabilities: Float64Array, labels: Bytes, weights: Int32Array) -> None:
         """probabilities has one row for the evaluated model, and one for the other."""
-        scores = np.searchsorted(_PROBABILITIES, probabilities)
+        scores = np.searchsorted(_MIDPOINTS, probabilities)
+        is_other = _PROBABILITIES[scores[1]] != probabilities[1]
+        others = probabilities[1, is_other].clip(_EPSILON, 1 - _EPSILON)
+        scores[1, is_other] = np.rint(np.log(others / (1 - others)) * _CODE_SCALE) + _CODE_OFFSET
         cells = np.ravel_multi_index((labels, *scores), _CELL_SHAPE)
         self.add_counts(np.stack([cells, weights, weights.astype(np.int64) ** 2]))
 
@@ -56,7 +69,7 @@ class PairHistogram:
         weights, squares = np.array(sums, np.float64)
         labels, *scores = np.unravel_index(cells, _CELL_SHAPE)
         classes, everything = [labels == 0, labels == 1], [np.ones(len(cells), np.bool_)]
-        terms = [dict(_compute_terms(item, labels, weights)) for item in scores]
+        terms = [dict(_compute_terms(_decode_scores(item), labels, weights)) for item in scores]
         differences = {}
         for name, own_terms in terms[0].items():
             strata = classes if name in ("auc", "ks_statistic") else everything
@@ -69,17 +82,37 @@ class PairHistogram:
 
     def _merge_parts(self) -> None:
         table = np.concatenate(self._parts, axis=1)
+        if self._is_rounded():
+            codes = table[0] % _CELL_SHAPE[2]
+            table[0] += np.searchsorted(_MIDPOINTS, _decode_scores(codes)) - codes
         table = table[:, np.argsort(table[0], kind="stable")]
         starts = np.flatnonzero(np.diff(table[0], prepend=-1))
         self._parts = [np.vstack([table[0, starts], np.add.reduceat(table[1:], starts, axis=1)])]
         self._pending_count = 0
 
 
+def _decode_scores(codes: Int64Array) -> Float64Array:
+    probabilities, is_other = _PROBABILITIES.take(codes, mode="clip"), codes >= len(_PROBABILITIES)
+    probabilities[is_other] = 1 / (1 + np.exp((_CODE_OFFSET - codes[is_other]) / _CODE_SCALE))
+    return probabilities
+
+
+def parse_scores(column: Column) -> Float64Array:
+    """Return the probabilities of --against-column."""
+    try:
+        values = parse_numbers(column).astype(np.float64)
+        problem = "but --against-column needs a probability from 0 to 1"
+        column.refuse_rows(~((values >= 0) & (values <= 1)), problem)
+    except CellError as error:
+        raise build_scoring_error(error) from error
+    return values
+
+
 def _compute_terms(
-    scores: Int64Array, labels: Int64Array, weights: Float64Array
+    probabilities: Float64Array, labels: Int64Array, weights: Float64Array
 ) -> Iterator[tuple[str, Float64Array]]:
     """Yield each metric's term by cell. The metric is the sum of the terms' means by stratum."""
-    values, ranks = np.unique(scores, return_inverse=True)
+    values, ranks = np.unique(probabilities, return_inverse=True)
     totals = np.array([np.bincount(ranks, weights * (labels == i), len(values)) for i in (0, 1)])
     has_both_classes = bool(totals.sum(axis=1).all())
     if has_both_classes:
@@ -89,7 +122,6 @@ def _compute_terms(
         # The mean of either class's placements is the AUC; the constant keeps their sum at that.
         placements = np.where(labels, midpoints[0, ranks], 1 - midpoints[1, ranks])
         yield "auc", placements - float(shares[1] @ midpoints[0]) / 2
-    probabilities = _PROBABILITIES[scores]
     yield "log_loss", -np.where(labels, np.log(probabilities), np.log1p(-probabilities))
     yield "brier_score", (labels - probabilities) ** 2
     if has_both_classes:

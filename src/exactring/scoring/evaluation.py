@@ -2,27 +2,27 @@
 
 import itertools
 import json
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 
 import numpy as np
 from msgspec.structs import replace
 
 from exactring.ingest.sources.chunk import Column
 from exactring.job.arrays import Bytes, Int32Array
-from exactring.scoring.comparison import PairHistogram
+from exactring.scoring.comparison import MAX_EXACT_ROW_COUNT, PairHistogram
 from exactring.scoring.metrics import Difference, Evaluation, Float64Array, ScoreHistogram
 from exactring.scoring.segments import SegmentColumns, SegmentTable
 
 
 class _RowGroup:
-    def __init__(self) -> None:
-        self.histogram = ScoreHistogram()
+    def __init__(self, is_rounded: Callable[[], bool]) -> None:
+        self.histogram, self._is_rounded = ScoreHistogram(), is_rounded
         self._pairs: PairHistogram | None = None
 
     def add_rows(self, probabilities: Float64Array, labels: Bytes, weights: Int32Array) -> None:
         self.histogram.add_rows(probabilities[0], labels, weights)
         if len(probabilities) > 1:
-            self._pairs = self._pairs or PairHistogram()
+            self._pairs = self._pairs or PairHistogram(self._is_rounded)
             self._pairs.add_rows(probabilities, labels, weights)
 
     def export_counts(self) -> list[np.ndarray]:
@@ -31,7 +31,7 @@ class _RowGroup:
 
     def add_counts(self, arrays: Iterator[np.ndarray]) -> None:
         if (pairs := next(arrays)).size:
-            self._pairs = self._pairs or PairHistogram()
+            self._pairs = self._pairs or PairHistogram(self._is_rounded)
             self._pairs.add_counts(pairs)
         self.histogram.add_counts(*itertools.islice(arrays, 3))
 
@@ -40,10 +40,17 @@ class _RowGroup:
 
 
 class Evaluator:
-    """Collects scored rows. by names the columns whose values are segments."""
+    """Collects scored rows. by names the columns whose values are segments.
 
-    def __init__(self, by: SegmentColumns) -> None:
-        self._overall, self._segments = _RowGroup(), SegmentTable(by, _RowGroup)
+    input_row_count is that of the whole input, if this evaluator receives only a part.
+    """
+
+    def __init__(self, by: SegmentColumns, input_row_count: int = 0) -> None:
+        def is_rounded() -> bool:
+            return max(input_row_count, self._overall.histogram.row_count) > MAX_EXACT_ROW_COUNT
+
+        self._overall: _RowGroup = _RowGroup(is_rounded)
+        self._segments = SegmentTable(by, lambda: _RowGroup(is_rounded))
         self.column_names = self._segments.column_names
 
     def add_rows(

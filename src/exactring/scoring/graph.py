@@ -85,6 +85,7 @@ class ScoringGraph:
         ]
         probes = list(engine.map_tasks(probe_input, [(item,) for item in self._inputs]))
         self.copied_types = probes[0][1]  # in the first rows; None without rows
+        self.min_row_count = sum(split.row_count or 0 for split in first.splits)
         self._splits = list(_group_splits(first.splits))
         self._readings = [
             [Reading({split.source_index: notation for split in splits}) for notation, _ in probes]

@@ -55,6 +55,7 @@ class Metrics(Scores, frozen=True, kw_only=True, omit_defaults=True):
     segments: tuple[Segment, ...] = ()  # only with `evaluate --by`
     against_step: int | None = None  # this and the following: only with `evaluate --against`
     against_weights_hash: str | None = None
+    against_column: str | None = None  # instead of those two, with `--against-column`
     differences: dict[str, Difference] = {}
 
 
@@ -85,7 +86,7 @@ class ScoreHistogram:
     def __init__(self) -> None:
         self._probabilities: Float64Array = np.empty(0)  # ascending
         self._totals = np.zeros((2, 0), np.int64)
-        self._row_count = self._positive_count = 0
+        self.row_count = self._positive_count = 0
 
     def add_rows(
         self, probabilities: Float64Array, labels: Bytes, weights: Int32Array | int = 1
@@ -99,7 +100,7 @@ class ScoreHistogram:
         return [
             self._probabilities,
             self._totals,
-            np.array([self._row_count, self._positive_count]),
+            np.array([self.row_count, self._positive_count]),
         ]
 
     def add_counts(self, values: Float64Array, added: np.ndarray, row_counts: np.ndarray) -> None:
@@ -108,7 +109,7 @@ class ScoreHistogram:
         totals[:, np.searchsorted(merged, self._probabilities)] = self._totals
         totals[:, np.searchsorted(merged, values)] += added
         self._probabilities, self._totals = merged, totals
-        self._row_count += int(row_counts[0])
+        self.row_count += int(row_counts[0])
         self._positive_count += int(row_counts[1])
 
     @property
@@ -135,7 +136,7 @@ class ScoreHistogram:
         )
 
     def _compute_scores(self) -> Scores:
-        if self._row_count == 0:
+        if self.row_count == 0:
             raise InputError("the input has no row to evaluate")
         total = self.total_weight
         if total == 0:
@@ -149,7 +150,7 @@ class ScoreHistogram:
             log_loss=-math.fsum(positives * np.log(p) + negatives * np.log1p(-p)) / total,
             brier_score=math.fsum(positives * (1 - p) ** 2 + negatives * p**2) / total,
             ks_statistic=float(abs(true_rates - false_rates).max()) if has_both_classes else None,
-            row_count=self._row_count,
+            row_count=self.row_count,
             positive_count=self._positive_count,
         )
 

@@ -3,17 +3,21 @@
 import functools
 import logging
 from collections.abc import Callable, Iterator, Sequence
+from contextlib import nullcontext
 from typing import Any
 
 import numpy as np
 import pyarrow as pa
 from msgspec.structs import replace
 
+from exactring.engines.engine import LocalEngine
 from exactring.errors import InputError
-from exactring.ingest.encode.new_rows import RowOptions
-from exactring.ingest.options import Dialect, convert_to_builtin, normalize_name
+from exactring.ingest.encode.new_rows import ChunkEncoder, RowOptions
+from exactring.ingest.keys.row_filter import build_row_filter
+from exactring.ingest.options import ColumnFilter, Dialect, convert_to_builtin, normalize_name
 from exactring.ingest.sources.listing import Inputs, list_sources
-from exactring.scoring.comparison import ScoreStream
+from exactring.ingest.sources.worker_paths import locate_sources
+from exactring.scoring.comparison import ScoreStream, parse_scores
 from exactring.scoring.evaluation import Evaluator
 from exactring.scoring.graph import MESSAGE_PREFIXES, ScoringGraph, open_scoring_engine
 from exactring.scoring.loaded_model import LoadedModel, ModelPackage, ScoredRows
@@ -79,10 +83,15 @@ class Model(LoadedModel):
         weighted: bool = False,
         by: SegmentColumns = None,
         against: "Model | None" = None,
+        against_column: str | None = None,
+        excluded_filters: Sequence[ColumnFilter] = (),
+        excluded_rows: Sequence[tuple[int, int]] = (),
     ) -> Evaluation:
         """Return the metrics on labelled rows, and those for each value of each column in by.
 
         against adds the differences from that model, under this model's label and weights.
+        against_column does so for the probabilities in that column. The exclusions are those of
+        PrepareOptions.
         """
         return evaluate_model(
             self,
@@ -93,6 +102,9 @@ class Model(LoadedModel):
             weighted=weighted,
             by=by,
             against=against,
+            against_column=against_column,
+            excluded_filters=excluded_filters,
+            excluded_rows=excluded_rows,
         )
 
 
@@ -125,18 +137,25 @@ def evaluate_model(
     weighted: bool = False,
     by: SegmentColumns = None,
     against: ModelPackage | None = None,
+    against_column: str | None = None,
+    excluded_filters: Sequence[ColumnFilter] = (),
+    excluded_rows: Sequence[tuple[int, int]] = (),
     scheduler: str | None = None,
 ) -> Evaluation:
     """See Model.evaluate."""
     if weighted and not model.job.data.has_weights:
         raise InputError("weighted metrics need a run whose dataset was prepared with --weight")
+    if against is not None and against_column is not None:
+        raise InputError("--against and --against-column cannot be used together")
+    score_names = [] if against_column is None else [str(against_column)]
     evaluator = Evaluator(convert_to_builtin(by))
     allow_unknown, missing_values = map(convert_to_builtin, (allow_unknown, missing_values))
     sources = list_sources(inputs, _logger.warning)  # both models read these versions of the files
     options = RowOptions(
         with_labels=True,
         with_weights=weighted,
-        copied_names=evaluator.column_names,
+        copied_names=[*evaluator.column_names, *score_names],
+        key_kinds={normalize_name(name): "number" for name in score_names},
         dialect=dialect,
         allow_unknown=_drop_foreign_names(allow_unknown, model, against),
         missing_values=_drop_foreign_names(missing_values, model, against, _get_column),
@@ -153,6 +172,13 @@ def evaluate_model(
         models.append((against, other_options))
     count_scores = functools.partial(_count_scores, evaluator.column_names, weighted)
     with open_scoring_engine([item for item, _ in models], sources, scheduler) as engine:
+        if any(exclusions := list(map(convert_to_builtin, (excluded_filters, excluded_rows)))):
+            plan = ChunkEncoder(model.encoder, options).plan_input(
+                locate_sources(sources, engine) if engine else sources
+            )
+            with nullcontext(engine) if engine else LocalEngine() as planner:
+                row_filter = build_row_filter(plan, exclusions[0], exclusions[1], planner)
+            models = [(item, x._replace(row_filter=row_filter)) for item, x in models]
         if engine is None:
             streams = [
                 item.load_weights().score_rows(
@@ -160,11 +186,14 @@ def evaluate_model(
                 )
                 for (item, x), prefix in zip(models, MESSAGE_PREFIXES, strict=False)
             ]
-            parts = [count_scores("", streams)]
+            parts = [count_scores(0, "", streams)]
         else:
             graph = ScoringGraph(engine, models, sources)
             with graph.lock_temporary_directory("evaluate") as directory:
-                parts = graph.run_tasks(count_scores, "evaluate", directory)
+                row_count = 0 if any(exclusions) else graph.min_row_count
+                parts = graph.run_tasks(
+                    functools.partial(count_scores, row_count), "evaluate", directory
+                )
     for part in parts:
         evaluator.add_counts(unpack_arrays(part))
     metrics, curves = evaluator.compute_evaluation(model.step, model.weights_hash)
@@ -176,14 +205,22 @@ def evaluate_model(
 
 
 def _count_scores(
-    by: SegmentColumns, weighted: bool, _task_name: str, streams: Sequence[Iterator[ScoredRows]]
+    by: SegmentColumns,
+    weighted: bool,
+    input_row_count: int,
+    _task_name: str,
+    streams: Sequence[Iterator[ScoredRows]],
 ) -> bytes:
-    evaluator = Evaluator(by)
+    evaluator = Evaluator(by, input_row_count)
+    segment_count = len(evaluator.column_names)
     others = [ScoreStream(probabilities for _, probabilities in item) for item in streams[1:]]
     for (batch, columns), probabilities in streams[0]:
+        if len(probabilities) == 0:  # all rows of the chunk are excluded
+            continue
         scores = [probabilities, *(item.take_scores(len(probabilities)) for item in others)]
+        scores += map(parse_scores, columns[segment_count:])
         weights = batch.weights if weighted else np.ones_like(batch.weights)
-        evaluator.add_rows(columns, scores, batch.labels, weights)
+        evaluator.add_rows(columns[:segment_count], scores, batch.labels, weights)
     for item in others:
         item.check_end()
     return pack_arrays(evaluator.export_counts())

@@ -28,6 +28,7 @@ from exactring.ingest.encode.encoder import (
 )
 from exactring.ingest.features import FeatureParser, Features
 from exactring.ingest.fit.diagnosis import build_scoring_error
+from exactring.ingest.keys.row_filter import RowFilter
 from exactring.ingest.options import Dialect, PrepareOptions, convert_to_builtin, normalize_name
 from exactring.ingest.plan.new_input import plan_input, read_input, refuse_ambiguous_categories
 from exactring.ingest.plan.read_plan import ReadPlan
@@ -62,6 +63,7 @@ class RowOptions(NamedTuple):
     allow_unknown: Sequence[str] | None = ()  # never refused by DriftCheck; None is all features
     missing_values: Sequence[str] = ()  # as in PrepareOptions, besides those of training
     key_kinds: dict[str, ColumnKind] | None = None  # of other columns whose cells are parsed
+    row_filter: RowFilter | None = None
 
 
 class InputEncoder:
@@ -103,7 +105,9 @@ class InputEncoder:
         """
         options = RowOptions(**fields)
         is_plain = not (options.with_labels or options.with_weights or options.copied_names)
-        is_plain &= not (options.dialect or convert_to_builtin(options.missing_values))
+        is_plain &= not (
+            options.row_filter or options.dialect or convert_to_builtin(options.missing_values)
+        )
         if is_plain and (features := self._row_parser.parse_input(inputs)):
             check = DriftCheck(self.profile, options.allow_unknown)
             yield EncodedRows(self._encoder.replace_check(check).encode_features(features), [])
@@ -154,8 +158,11 @@ class ChunkEncoder:
     ) -> None:
         self._model, self._options = model, options
         self._rules, self._parser, stored = model._rules, model._parser, model._preprocessing
+        self._filter_kinds = options.row_filter.read_plan.key_kinds if options.row_filter else {}
+        self._matched_names: set[str] = set()  # of the columns whose exclusions select a row
+        other_names = [*options.copied_names, *self._filter_kinds]
         if missing_values := convert_to_builtin(options.missing_values):
-            self._rules = model._add_missing_values(missing_values, options.copied_names)
+            self._rules = model._add_missing_values(missing_values, other_names)
             self._parser = model._build_parser(self._rules)
         self._drift_check = DriftCheck(model.profile, options.allow_unknown)
         self._training_check = TrainingRowsCheck(model.profile, model._excluded)
@@ -163,7 +170,7 @@ class ChunkEncoder:
         self._weight = stored.weight if options.with_weights else None
         targets = (name for name in (self._label, self._weight) if name is not None)
         self.request = ReadRequest(
-            required_columns=[*targets, *stored.list_feature_names(), *options.copied_names],
+            required_columns=[*targets, *stored.list_feature_names(), *other_names],
             ignored_columns=None,
             label=self._label,
             dialect=options.dialect or Dialect(),
@@ -172,12 +179,15 @@ class ChunkEncoder:
         )
 
     def plan_input(self, sources: Sequence[Source]) -> ReadPlan:
-        schema, kinds = self._model._schema, self._options.key_kinds
+        schema, kinds = self._model._schema, (self._options.key_kinds or {}) | self._filter_kinds
         return plan_input(sources, self.request, self._rules, schema, self._weight, kinds)
 
     def encode_chunk(self, chunk: Chunk) -> EncodedRows:
         """Thread-safe."""
         try:
+            if self._options.row_filter:
+                chunk, names = self._options.row_filter.apply_exclusions(chunk)
+                self._matched_names.update(names)
             return EncodedRows(self._encode_records(chunk), self.copy_columns(chunk))
         except CellError as error:
             raise build_scoring_error(error) from error
@@ -190,15 +200,19 @@ class ChunkEncoder:
         return [_copy_column(raw_chunk, name, self._rules, fields or {}) for name in names]
 
     def export_counts(self) -> list[np.ndarray]:
-        return [*self._training_check.export_counts(), *self._drift_check.export_counts()]
+        names = np.array(sorted(self._matched_names), np.str_)
+        return [*self._training_check.export_counts(), names, *self._drift_check.export_counts()]
 
     def add_counts(self, exported: Sequence[np.ndarray]) -> None:
         """Add the rows of another encoder with the same options."""
         self._training_check.add_counts(*exported[:2])
-        self._drift_check.add_counts(exported[2:])
+        self._matched_names.update(exported[2].tolist())
+        self._drift_check.add_counts(exported[3:])
 
     def report_findings(self, warn: Warn) -> None:
         """Raises DriftError for the columns that the checks refuse."""
+        for name in sorted(self._filter_kinds.keys() - self._matched_names):
+            warn(f"the exclusion on column {name!r} matches no row")
         self._training_check.report_findings(self._drift_check, warn)
 
     def _encode_records(self, chunk: Chunk) -> Batch:
