@@ -4,12 +4,13 @@ import hashlib
 from decimal import Decimal
 
 import pytest
+from msgspec import to_builtins
 from msgspec.structs import replace
 
 from exactring.job.spec import OptimizerSpec
 from exactring.kernels.backend import BACKEND_VARIABLE, list_backend_names
 from tests.support.jobs import build_job
-from tests.support.training_runs import build_trainer
+from tests.support.training_runs import build_trainer, summarize_records
 
 # Every setting is explicit, so that a new default does not change these jobs.
 OPTIMIZER = OptimizerSpec(
@@ -65,11 +66,35 @@ RUNS |= {
     "columns": ({"steps": 300, **ALL_VERSION_2_OPTIONS, **MONOTONIC, **COLUMNS}, 1000),
     "wide_columns": ({"steps": 200, **VERSION_2, **WIDE, **COLUMNS}, None),
 }
+PILOT = {"hidden_sizes": [33, 9], "embedding_size": 3, "max_row_count": 64, "learning_rate": "0.02"}
+OPTIMIZER_3 = to_builtins(VERSION_2["optimizer"]) | {
+    **{f"{prefix}_learning_rate": "0.02" for prefix in ("input", "hidden", "level")},
+    "algorithm": "adamw",
+    "beta1": "0.875",
+    "forward_sampling": True,
+    "sampling_threshold": "0.375",
+    "pilot": PILOT,
+}
+VERSION_3 = {"numerics_version": 3, "steps": 300, "optimizer": OPTIMIZER_3}
+MUON = {"optimizer": OPTIMIZER_3 | {"algorithm": "muon"}}
+RUNS |= {
+    "plain_3": (VERSION_2 | VERSION_3 | MUON, None),
+    "targets_3": (ALL_VERSION_2_OPTIONS | VERSION_3 | MONOTONIC | COLUMNS, 16_384),
+}
+TARGET_COUNTS = {"targets_3": 5}
 QUICK_RUNS = ("plain", "all_options", "plain_2", "all_options_2", "monotonic", "input_rate_2")
-QUICK_RUNS += ("columns",)
+QUICK_RUNS += ("columns", "plain_3")
 
 # name: (SHA-256 over every step's weights hash, loss and counters; the last weights hash)
 GOLDEN_HASHES = {
+    "plain_3": (
+        "a8793471c3426f5f999e821fcedf8dfe4f5bc5817f1a6808b0769a92bad62a9c",
+        "ee0aa07685b2fdf4277d4fbefdc644f671fdc3366ab074df3ba2875b702f3fad",
+    ),
+    "targets_3": (
+        "0d55f8b62a4fcd5229c1c33ab2d1167ce6c1a6a568bda2c31deca80e11bb754d",
+        "a6a2423716b11f590be6174a72e01639ee78f7c9a2a52b5161375978f9c9293b",
+    ),
     "plain": (
         "bb9643e4bfe13017ce3143a0f902f0580812cef28e3ba19707b3b74a10f9d327",
         "1efb248c383c2ed140eac69bb2098cd28a29092299b1be2eaceb75af949d0d99",
@@ -144,6 +169,8 @@ GOLDEN_HASHES = {
 def compute_run_hashes(name, thread_count):
     options, max_weight = RUNS[name]
     job = build_job(**{"global_batch_size": 100, "optimizer": OPTIMIZER} | options)
+    if name in TARGET_COUNTS:
+        job = summarize_records(job, max_weight, TARGET_COUNTS[name])
     trainer, _ = build_trainer(job, max_weight, thread_count)
     history = hashlib.sha256()
     for _ in range(job.steps):
