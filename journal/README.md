@@ -9,6 +9,8 @@ The [manual](../README.md#manual) describes the present. [`bugs/`](bugs/) has th
 - [optimizer-arithmetic](optimizer-arithmetic.md): AdamW without division or square root.
 - [numerics-version-2](numerics-version-2.md): Level tables and rates by tensor, because the float twin of version 1 was a weak model.
 - [backward-sampling](backward-sampling.md): Only a weighted sample of the small errors runs backward.
+- [forward-sampling](forward-sampling.md): A small pilot network, two steps old, chooses the records that run the model.
+- [target-matrix](target-matrix.md): A numerics version as one value; several targets and large sample weights.
 - [sample-stream](sample-stream.md): A batch is a list of runs, with a digest that telescopes.
 - [weights-hash](weights-hash.md): A SHA-256 tree with 512-byte leaves.
 - [model-quality](model-quality.md): The integer model against its float32 twin.
