@@ -87,6 +87,12 @@ def test_second_worker_fails_in_a_repeated_step(start_cluster, action, failpoint
     finish_from_memory(cluster)
 
 
+def test_switch_is_possible_if_every_step_is_an_archive(start_cluster):
+    cluster = start_cluster(machine_count=3, options=("--archive-interval", 1))
+    cluster.start_hosts("machine-3")
+    finish_from_memory(cluster)
+
+
 @pytest.mark.parametrize("action", ["kill", "pause"])
 @pytest.mark.parametrize("is_leave", [False, True], ids=["join", "leave"])
 def test_member_fails_at_each_phase_of_a_switch(start_cluster, action, is_leave):

@@ -105,6 +105,10 @@ class StepPipeline:
         sums = outcome.statistics, outcome.update_counts
         return StepResult(samples, *sums, outcome.digest, report.flags)
 
+    def set_last_step(self, number: int) -> None:
+        """Start no step after number. All workers must call it before they run that step."""
+        self._last_step = number
+
     def close(self) -> None:
         """Discard the speculative steps, and wait until none of them uses the trainer."""
         for step in list(self._later_steps.values()):

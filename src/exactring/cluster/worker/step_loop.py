@@ -99,6 +99,7 @@ class StepLoop:
         if not is_last:
             cursor = self._retained_state.entries[-1].data_cursor
             self._pipeline.prepare_first_step(step + 1, cursor)
+        end_step = None
         while not is_last:
             step, self.step_started_at_s = step + 1, started_at_s
             overflow, flags = self._run_step(step)
@@ -111,16 +112,20 @@ class StepLoop:
             if overflow is None:
                 self._retained_state.step_durations_s.append(round(started_at_s - previous_s, 5))
             is_last = overflow is not None or step == plan.last_step or SaveFlags.HALT in flags
+            if end_step is None and is_end_due(flags) and not is_last:
+                end_step = step + 1  # which has already run forward
+                self._pipeline.set_last_step(end_step)
+            is_due = is_save_due(flags) and end_step is None
             if overflow is not None:  # the compute weights keep the step, so they cannot be checked
                 self._save(is_last, overflow)
-            elif is_end_due(flags) and not (is_last or plan.archives.includes_step(step)):
+            elif is_last or plan.archives.includes_step(step) or is_due:
+                self.check_weights()
+                self._save(is_last, check_time_s=time.monotonic() - started_at_s)
+            if step == end_step and not is_last:
                 self._executor.wait_for_peers(step)
                 if self._start.rank == 0:
                     self._send(GenerationEnded(self._start.generation))
                 return
-            elif is_last or plan.archives.includes_step(step) or is_save_due(flags):
-                self.check_weights()
-                self._save(is_last, check_time_s=time.monotonic() - started_at_s)
 
     def _save(self, is_last: bool, overflow: str | None = None, check_time_s: float = 0.0) -> None:
         step = self._retained_state.entries[-1].step
