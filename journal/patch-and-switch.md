@@ -1,0 +1,83 @@
+# Patching after a loss, and switching between two steps
+
+## Problem
+
+Every loss, leave and join ran the whole start of a generation: placement, executor, links, chunk moves and a save. A leave did so twice.
+
+Two models were traced, each on eight one-core machines of one busy host. The small one has 1.6M parameters. The large one has the weekly job's hidden layers, and 110 MB of state on each machine, as the weekly job has on 64.
+The 300M model itself was not run. Each figure is the time after the generation's end at which the slowest worker had finished a phase, in ms:
+
+| Change | Plan | Executor and links | Chunks | Check | First step | A usual step takes |
+|---|---|---|---|---|---|---|
+| Small, crash | 5 | 35 | 44 | 52 | 156 | 46 |
+| Small, join | 5 | 31 | 39 | 47 | 117 | 46 |
+| Large, crash | 9 | 44 | 84 | 135 | 967 | 465 |
+| Large, rebuilt replicas | 15 | 56 | 108 | 123 | 580 | 465 |
+| Large, join | 17 | 77 | 245 | 302 | 1,159 | 465 |
+
+The guess was that executors and chunks dominate. It was the save at the start: 370 ms of the large crash.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Attempts inside one executor, with routes patched in place | It would save the executor and the links, 20 to 35 ms. But every flow would have to reset in mid-step, beside the path that restores from disks anyway. Not built. |
+| **An attempt is a new executor, and the survivors keep their chunks** | Chosen. The existing survey decides the step, and the existing header field is the fence. |
+| Save right after the repeated step instead of before it | With two holders it writes two copies, which the survivors' disks already have. Saves keep their schedule instead. |
+| Rebuild replicas at once | A machine that restarts then causes a third change. Waiting one failure timeout merges the rebuild with its return, and leaves two replicas for that much longer. A quarantined machine cannot return so soon, and keeps the earlier rule. |
+| Switch without the leader | It would save the survey, 6 to 9 ms among eight. But a joiner needs the step and its entry from somebody, and there would be two ways to choose them. Not built. |
+| **Build the executor and links ahead, under a reserved attempt number** | Chosen. It is only a cache: if anything differs at the start, the leader takes a new number. |
+
+`tests/model_check/attempt_model.py` was written first, and calls the product's rule for pending updates. It covers results that reach only some workers, the loss of rank 0 and false suspicions.
+It finds a violation if old frames are accepted, if pending updates are dropped, or if one of another attempt is committed.
+
+## Each change alone
+
+From the generation's end to the end of the next first step, in ms. Each cell has the changes of one run, on eight cores of a busy host. Steps took 36 to 39 ms and 220 to 233 ms.
+
+| Code | Small, crash | Small, join | Large, crash | Large, join |
+|---|---|---|---|---|
+| Before | 146, 137, 148 | 145, 163, 134 | 548, 638; then 441, 511 for the replicas | 803, 789 |
+| No moves after a loss, and no save at a start | 95, 92, 80 | 137, 150, 145 | 351, 372 | 583, 561 |
+| Executor and links built ahead | 90, 118, 92 | 136, 119, 104 | 357, 364 | 510, 456 |
+| The first records read beside the set-up | 78, 100, 106 | 152, 138, 100 | | |
+
+The last shows no gain on one core with synthetic records. It is meant for pages that come from peers after the slices shift, which was not measured. It does not apply with forward sampling, whose reading needs the pilot's weights.
+
+A switch also waited for the next step's forward pass, and discarded it. The workers now finish that step, and start no further one. In the large model the time to the plan fell from 38 to 86 ms to 6 to 11 ms, and the whole
+switch from 2.0 to 2.4 steps to 1.7 to 2.3.
+
+A leave needs one switch instead of two if other holders can serve its chunks: 16 replacements took 32 changes instead of 48.
+
+The plan's tree gave its first inner node 32 children before the second got one. Among 64 workers, rank 0 served 32 TLS handshakes before its first step. Each level now shares the next evenly. This was not timed.
+
+## Result, and what limits it
+
+Eight machines on 10 or 12 cores of an otherwise idle host, the small model, three alternating runs. The step itself went from 90 to 57 ms between the two sides, for other reasons.
+
+| Faults | Share of time in training before | After | Target |
+|---|---|---|---|
+| A crash and a restart every 5 s | 0.912, 0.924, 0.927 | 0.915, 0.930, 0.929 | 0.96 |
+| A planned replacement every 5 s | 0.874, 0.887, 0.890 | 0.907, 0.915, 0.918 | 0.95 |
+
+**Both targets are missed.** A crash took a median of 0.18 to 0.20 s, and a switch 0.14 to 0.18 s, against 0.20 to 0.24 and 0.16 to 0.22 s before.
+
+- A stop is measured to the end of the first step, so it includes one useful step. Two of those in 5 s are 0.023 of the share. Logging `training_resumed` at that step's start would have raised the figure without making anything faster, and was not done.
+- The first step takes about 1.7 usual ones. It also reads two further steps and runs the next one forward, which one core cannot overlap.
+- A killed process closes its sockets only after 30 ms.
+- The set-up is 30 to 50 ms of Python and round trips, almost independent of the model. That is a whole step of the small model, and a fifth of a step of the large one. A join of the large one takes 140 ms, mostly to load and hash the joiner's chunks on one core.
+
+The leader's processor time during a stop, in the simulator (`python -m tests.simulation.change_costs`, single runs on a busy host). It sends and receives 2 to 6 messages and about 1 KB for each machine.
+
+| Machines | Crash before, after | Join before, after |
+|---|---|---|
+| 200 | 37, 25 ms | 25, 24 ms |
+| 1,000 | 118, 78 ms | 48, 73 ms |
+| 10,000 | 1,313, 782 ms | 1,230, 797 ms |
+
+## Not tried
+
+- Loading and hashing a joiner's prefetched chunks before the switch.
+- Fetching the pages of the shifted slices before a switch, or choosing slices that shift less.
+- Keeping a preparation's copies when a loss interrupts it.
+- Keeping the holders in a new leader's first generation.
