@@ -46,6 +46,7 @@ def read_split(
 
         names -= plan.roles.keys | plan.roles.compared | notation.decisions.text_names
         request = replace(request, number_columns=names, has_decimal_point=has_decimal_point)
+        request = replace(request, prefers_large_chunks=True)
     return read_chunks(plan, split, request)
 
 

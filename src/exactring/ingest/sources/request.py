@@ -31,6 +31,7 @@ class ReadRequest:
     # Called with one of number_columns and the file's separator: whether 1.234 is a fraction.
     has_decimal_point: Callable[[str, str], bool] = lambda _name, _separator: False
     max_batch_row_count: int | None = None  # a hint, if only the first rows may be needed
+    prefers_large_chunks: bool = False  # of a CSV file: faster on many threads, for more memory
     needs_cells: bool = True  # else a CSV chunk only has its row count and its csv_rows
     converts_periods: bool = True  # else a pandas Period is its ordinal number
     keeps_invalid_bytes: bool = False  # until Chunk.refuse_footer, since the row may be excluded

@@ -22,6 +22,7 @@ from exactring.kernels.jit import compile_kernel, helper_kernel, inline_kernel
 from exactring.object_store import S3Path
 
 BLOCK_BYTES = 8 << 20  # a block is a chunk: smaller ones need the GIL more often
+_MAX_BLOCK_FACTOR = 3  # for long lines
 MAX_RECORD_BYTES = 16 << 20
 _TAIL_BYTES = 1 << 15  # this scan is sequential, so it tries the end of a block first
 _SECTOR_BYTES = 512
@@ -201,17 +202,19 @@ def split_blocks(
     source_name: str,
     ends_file: bool = True,
     starts_small: bool = False,
+    preferred_bytes: int = 0,
 ) -> Iterator[Block]:
     """Yield the records of start.content, already read from stream, and of all that follows.
 
     starts_small is for a caller that may need only the first rows.
     """
-    read_size = BLOCK_BYTES // 32 + 1 if starts_small else BLOCK_BYTES
+    block_bytes = min(max(BLOCK_BYTES, preferred_bytes), _MAX_BLOCK_FACTOR * BLOCK_BYTES)
+    read_size = BLOCK_BYTES // 32 + 1 if starts_small else block_bytes
     remainder, line = start.content, start.first_line
     is_last = follows_blank_line = False
     while not is_last:
         content = allocate_array((len(remainder) + read_size + 2,), np.uint8)
-        read_size = min(2 * read_size, BLOCK_BYTES)
+        read_size = min(2 * read_size, block_bytes)
         content[: len(remainder)] = remainder
         size = len(remainder) + _fill_buffer(stream, content[len(remainder) : -2])
         if is_last := size < len(content) - 2:

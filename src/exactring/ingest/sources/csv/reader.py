@@ -47,6 +47,7 @@ from exactring.ingest.values.text import SPACES
 from exactring.job.arrays import Int64Array
 
 _SAMPLE_BYTES = 1 << 15
+_LARGE_CHUNK_ROW_COUNT, _LARGE_CHUNK_CELL_COUNT = 1 << 16, 1 << 22
 _MIN_SPLIT_FACTOR = 16  # a chunk of its own costs as much as parsing that many samples as text
 _LINE = re.compile(rb"[^\r\n]*(?:\r\n?|\n|\Z)")
 _LINE_SEARCH_BYTES = 1 << 16
@@ -87,10 +88,8 @@ def split_csv_source(
             parser.set_sample(head.rest)
             stream = stack.enter_context(open_byte_range(source, *byte_range[:2]))
             start, ends_file = Block(start.content[:0], byte_range.first_line), byte_range.ends_file
-        starts_small = request.max_batch_row_count is not None
-        for block in split_blocks(
-            stream, start, header.separator, source.name, ends_file, starts_small
-        ):
+        sizes = request.max_batch_row_count is not None, _choose_block_bytes(head, request)
+        for block in split_blocks(stream, start, header.separator, source.name, ends_file, *sizes):
             is_first = block.first_line == head.rest.first_line
             for part in parser.split_first_block(block) if is_first else [block]:
                 yield functools.partial(parser.parse_block, part)
@@ -119,6 +118,15 @@ def _read_head(stream: pa.NativeFile, source: Source, request: ReadRequest) -> C
     lines = itertools.islice(_LINE.finditer(head), header.line_count)
     header_size = max((line.end() for line in lines), default=0)
     return CsvHead(header, header_size, Block(content[header_size:], header.line_count + 1))
+
+
+def _choose_block_bytes(head: CsvHead, request: ReadRequest) -> int:
+    """A scan regains the GIL equally often in a chunk of any size (journal/csv-chunks.md)."""
+    if not request.prefers_large_chunks:
+        return 0
+    row_count = min(_LARGE_CHUNK_ROW_COUNT, _LARGE_CHUNK_CELL_COUNT // len(head.header.names))
+    line_count = max(1, *(int(np.count_nonzero(head.rest.content == byte)) for byte in b"\r\n"))
+    return row_count * len(head.rest.content) // line_count
 
 
 def _guess_ranges(source: Source, head: CsvHead, range_bytes: int) -> list[ByteRange]:
