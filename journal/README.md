@@ -92,11 +92,13 @@ The [manual](../README.md#manual) describes the present. [`bugs/`](bugs/) has th
 - [ambiguous-inputs](ambiguous-inputs.md): Inputs that cannot be refused, because a correct one has the same bytes.
 - [read-plan](read-plan.md): Draft a plan from the first rows, and repeat the splits that it misread.
 - [table-snapshots](table-snapshots.md): Delta Lake and Iceberg: the library lists the files, and each task applies its own deletions.
+- [csv-chunks](csv-chunks.md): Larger chunks, not smaller splits, make CSV fast on one host; the count of an object also hashes it.
 - [prepare](prepare.md): The speed of the sequential reader; replaced by [prepare-graph](prepare-graph.md).
 - [prepare-graph](prepare-graph.md): `prepare` as repeatable tasks.
 - [dataset-pages](dataset-pages.md): Each page carries its own hash path.
 - [dataset-format-4](dataset-format-4.md): Parts that tasks write alone, shorter hash paths, and a target matrix.
 - [object-store](object-store.md): Cached shards, and pages that machines exchange ahead of time.
+- [cold-caches](cold-caches.md): Direct page reads until the shards arrive, and bounds for blocks of keys.
 - [drift](drift.md): Which differences of new rows from training are refused.
 
 ## Exclusions
