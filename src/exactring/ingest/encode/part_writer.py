@@ -106,7 +106,7 @@ def pack_rows(
     """
     records = pack_records(plan.layout, batch)
     if not is_included.all():
-        included_records = records
+        included_records = np.ascontiguousarray(records)
         records = np.zeros((len(is_included), plan.layout.record_bytes), np.uint8)
         record_type = f"V{plan.layout.record_bytes}"
         records.view(record_type)[:, 0][is_included] = included_records.view(record_type)[:, 0]
