@@ -21,7 +21,7 @@ def test_unknown_backend_is_refused_with_the_alternatives(monkeypatch):
         backend.get_backend_name()
 
 
-@pytest.mark.parametrize("form", range(3))
+@pytest.mark.parametrize("form", range(4))
 def test_known_answer_test_detects_one_wrong_bit(form, monkeypatch):
     multiply_tiles = backend._multiply_test_tiles
 

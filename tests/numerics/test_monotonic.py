@@ -29,8 +29,9 @@ CONSTRAINTS = {"numeric_1": "increasing", "numeric_4": "decreasing"}
 def draw_job(seed):
     generator = random.Random(seed)
     columns = generator.sample(range(8), generator.randint(1, 8))
+    muon_keys = {} if seed < 16 else {"algorithm": "muon", "forward_sampling": False}
     return build_job(
-        numerics_version=2,
+        numerics_version=2 if seed < 16 else 3,
         steps=60,
         seed=seed,
         hidden_sizes=generator.choice([(1,), (2, 5), (24,), (20, 20, 20), (300, 9), (6, 400, 30)]),
@@ -39,7 +40,7 @@ def draw_job(seed):
         column_dropout=generator.choice([Decimal(0), Decimal("0.2")]),
         level_table_width=generator.randint(2, 4),
         monotonic={f"numeric_{i}": generator.choice(["increasing", "decreasing"]) for i in columns},
-        optimizer=OptimizerSpec(learning_rate=Decimal("0.03"), warmup_steps=3),
+        optimizer=OptimizerSpec(learning_rate=Decimal("0.03"), warmup_steps=3, **muon_keys),
     )
 
 
@@ -50,7 +51,7 @@ def sweep_column(predictor, rows, column):
     return predictor.compute_logits(swept, None).reshape(-1, len(LEVELS))
 
 
-@pytest.mark.parametrize("seed", range(16))
+@pytest.mark.parametrize("seed", range(22))
 def test_no_input_violates_a_constraint_at_any_step(seed):
     job = draw_job(seed)
     trainer, _ = build_trainer(job)

@@ -22,6 +22,7 @@ def draw_job(generator, numerics_version):
         embedding_size=generator.choice([1, 3, 16, 19]),
         global_batch_size=generator.choice([1, 5, 100, 700, 2500]),
         residual=generator.random() < 0.5,
+        optimizer={"algorithm": "muon"} if numerics_version == 3 else None,
     )
 
 

@@ -6,7 +6,13 @@ import numpy as np
 
 from exactring.errors import InputError, MismatchError
 from exactring.job.arrays import Bytes, Int32Array, Int64Array
-from exactring.kernels.gemm import PANEL_WIDTH, TILE_ROWS, multiply_packed_tile, multiply_tile
+from exactring.kernels.gemm import (
+    PANEL_WIDTH,
+    TILE_ROWS,
+    multiply_int16_tile,
+    multiply_packed_tile,
+    multiply_tile,
+)
 from exactring.kernels.instruction_sets import INSTRUCTION_SETS
 from exactring.kernels.ir.memory import get_address
 from exactring.kernels.jit import compile_kernel
@@ -46,7 +52,7 @@ def run_known_answer_test() -> None:
     left_panel, right_panel = (
         np.ascontiguousarray(m.view(np.int32).T[None]) for m in (left, right)
     )
-    totals = np.zeros((3, TILE_ROWS, PANEL_WIDTH), np.int32)
+    totals = np.zeros((4, TILE_ROWS, PANEL_WIDTH), np.int32)
     _multiply_test_tiles(get_backend_index(), left, left_panel, right_panel, _TEST_SEGMENTS, totals)
 
     signed_left = left[:TILE_ROWS].view(np.int8).astype(np.int64)
@@ -55,6 +61,9 @@ def run_known_answer_test() -> None:
         left[:TILE_ROWS].astype(np.int64) @ right.view(np.int8).T,
         signed_left @ right.T,
         (signed_left << exponents) @ right.T,
+        (left[:TILE_ROWS].view(np.int16).astype(np.int64) @ right.view(np.int16).T).astype(
+            np.int32
+        ),
     ]
     if not np.array_equal(totals, expected):
         raise MismatchError(
@@ -91,9 +100,11 @@ def _multiply_test_tiles(
             get_address(totals, (form, 0, 0)),
             totals.strides[1],
         )
+    left_address, tile = get_address(left_panel, (0, 0, 0)), get_address(totals, (3, 0, 0))
+    multiply_int16_tile(backend, left_address, right, _TEST_QUAD_COUNT, tile)
     multiply_packed_tile(
         backend,
-        get_address(left_panel, (0, 0, 0)),
+        left_address,
         right,
         get_address(segments, (0, 0)),
         len(segments),
