@@ -15,6 +15,7 @@ The [manual](../README.md#manual) describes the present. [`bugs/`](bugs/) has th
 - [weights-hash](weights-hash.md): A SHA-256 tree with 512-byte leaves.
 - [model-quality](model-quality.md): The integer model against its float32 twin.
 - [large-batch](large-batch.md): The rule for rates at 16 times the batch.
+- [muon](muon.md): A Newton-Schulz iteration that provably fits 16 bits, against an equally tuned AdamW.
 - [init](init.md): Cross-validated trials, because one rule by size is not enough.
 - [column-selection](column-selection.md): Omitted columns keep first-layer weights of zero.
 - [monotonic](monotonic.md): Constraints that hold for every input, by the signs of the weights.

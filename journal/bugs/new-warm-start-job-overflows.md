@@ -14,3 +14,5 @@ parent's weights if there are any. No rate changes step 1, so there `init` refus
 
 **Cost.** With a weight above 4, `init` trains the whole job on one machine at least once. For over 1 GiB or `--trials 0` that was
 [undone](new-init-trains-large-weighted-job.md).
+
+**Later.** `init` writes numerics version 3, which has range for these weights, and the check was [removed](../muon.md#init). A warm start from version 1 is no longer checked.

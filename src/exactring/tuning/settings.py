@@ -85,7 +85,8 @@ def choose_settings(data: DataSummary) -> Settings:
         embedding_size=width // 64,
         level_table_width=2,
         learning_rate=rate,
-        weight_decay=Decimal("0.25"),
+        # With more decay, Muon overpredicts the lowest risks (journal/muon.md).
+        weight_decay=Decimal("0.03125" if algorithm == "muon" else "0.25"),
         dropout=Decimal(0),
         column_dropout=Decimal(0),
         embedding_rate_factor=Decimal("0.25"),
