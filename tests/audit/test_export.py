@@ -42,11 +42,14 @@ def test_another_worker_count_exports_the_same_bytes(loan_run, tmp_path):
 
 def test_existing_data_is_never_overwritten(loan_run, bundle, tmp_path):
     (tmp_path / "file").write_text("kept")
+    assert export_bundle(loan_run.run_directory, bundle) == verify_bundle(loan_run.bundle)
+    (bundle / "extra").touch()
     for output in (bundle, bundle / "inner", tmp_path, tmp_path / "file", tmp_path / "file" / "a"):
         with pytest.raises(InputError):
             export_bundle(loan_run.run_directory, output)
     assert sorted(path.name for path in tmp_path.iterdir()) == ["copy", "file"]
     assert (tmp_path / "file").read_text() == "kept"
+    (bundle / "extra").unlink()
     (tmp_path / "empty").mkdir()
     assert export_bundle(bundle, tmp_path / "empty") == verify_bundle(bundle)
 

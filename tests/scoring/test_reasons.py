@@ -17,16 +17,18 @@ from exactring.kernels.threads import ThreadPool
 from exactring.numerics.model.inference import Predictor
 from exactring.scoring.attribution import Explainer, select_reasons
 from exactring.scoring.baseline import Baseline, find_median_level
+from exactring.scoring.coalition_logits import CoalitionScorer
 from tests.support.commands import run_command
 from tests.support.jobs import build_job
 from tests.support.network import draw_batch, draw_tensors, load_weights
 
 
-def build_case(numerics_version, numeric_count, cardinalities, row_count):
+def build_case(numerics_version, numeric_count, cardinalities, row_count, **fields):
     job = build_job(
         numerics_version=numerics_version,
         numeric_column_count=numeric_count,
         categorical_cardinalities=cardinalities,
+        **fields,
     )
     layout, generator = Layout(job), np.random.default_rng(0)
     predictor = Predictor(job, layout, load_weights(layout, draw_tensors(layout, generator)))
@@ -70,19 +72,41 @@ def test_sampled_values_sum_to_the_logit_and_ignore_other_rows_and_threads(numer
     assert np.array_equal(explainer.compute_attributions(last_row, ThreadPool(2)), actual[-1:])
 
 
-def test_sampled_values_are_exact_for_pairwise_interactions():
-    _, baseline, batch = build_case(1, 12, (), 30)
+def test_sampled_values_are_exact_for_pairwise_interactions(monkeypatch):
+    predictor, baseline, batch = build_case(1, 12, (), 30)
     baseline.levels[:] = 0
     coefficients = np.random.default_rng(1).integers(-3, 4, (12, 12))
 
-    class QuadraticPredictor:
-        def compute_logits(self, rows, _pool):
-            return (rows.levels @ coefficients * rows.levels).sum(axis=1)
+    def compute_quadratic_logits(_scorer, rows, coalitions):
+        levels = rows.levels[:, None] * explainer._coalitions.masks[coalitions]
+        return (levels @ coefficients * levels).sum(axis=2)
 
-    explainer = build_explainer(QuadraticPredictor(), baseline)
+    monkeypatch.setattr(CoalitionScorer, "compute_logits", compute_quadratic_logits)
+    explainer = build_explainer(predictor, baseline)
     doubled = batch.levels @ (coefficients + coefficients.T) * batch.levels
     actual = explainer.compute_attributions(batch, ThreadPool(1))
     np.testing.assert_array_equal(2 * actual, explainer.denominator * doubled)
+
+
+@pytest.mark.parametrize("numerics_version", [1, 2, 3])
+@pytest.mark.parametrize("hidden_sizes", [(7,), (70, 70, 33), (600, 1000)])
+def test_incremental_logits_equal_whole_forward_passes(numerics_version, hidden_sizes):
+    predictor, baseline, batch = build_case(
+        numerics_version, 40, (9, 50), 3, hidden_sizes=hidden_sizes
+    )
+    batch.levels[:2, ::2] = baseline.levels[:, ::2]
+    batch.levels[0], batch.categories[0] = baseline.levels, baseline.categories
+    masks = build_explainer(predictor, baseline)._coalitions.masks
+    hybrids = Batch._make(np.repeat(array, len(masks), axis=0) for array in batch)
+    for array, default, is_own in zip(hybrids, baseline, np.hsplit(masks, [40]), strict=False):
+        np.copyto(array, default, where=~np.tile(is_own, (3, 1)))
+    expected = predictor.compute_logits(hybrids, None).reshape(3, -1)
+    assert len(np.unique(expected)) > 10
+    scorer = CoalitionScorer(predictor, baseline, masks)
+    for coalitions in range(len(masks)), range(101, 300):
+        np.testing.assert_array_equal(
+            scorer.compute_logits(batch, coalitions), expected[:, coalitions]
+        )
 
 
 def test_only_columns_that_raise_the_logit_are_reasons():

@@ -4,22 +4,26 @@ All arithmetic is on integers, so the values depend only on the weights and the 
 """
 
 import hashlib
+import itertools
 import math
 from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
-from exactring.datasets.batches import allocate_batch
 from exactring.job.arrays import Batch, Int64Array
 from exactring.kernels.threads import ThreadPool
 from exactring.numerics.model.inference import Predictor
 from exactring.scoring.baseline import Baseline
+from exactring.scoring.coalition_logits import CoalitionScorer
 
 MAX_EXACT_COLUMN_COUNT = 7  # up to here, all coalitions cost at most twice the sampled ones
 PERMUTATION_PAIR_COUNT = 4
 NO_REASON = -1
-_TASK_CELL_COUNT = 1 << 18  # of the hybrid rows that a thread builds at once
+_TASK_LOGIT_COUNT = 1 << 16
+_TASK_PRODUCT_COUNT = 1 << 28  # about a millisecond
+_MIN_TASK_PRODUCT_COUNT = 1 << 24  # of a part of one row
+_MIN_TASK_COALITION_COUNT = 64
 
 
 class _Coalitions(NamedTuple):
@@ -35,43 +39,48 @@ class Explainer:
     """Attributes logits to the numeric and then the categorical columns. Thread-safe."""
 
     def __init__(self, predictor: Predictor, baseline: Baseline) -> None:
-        self._predictor, self._baseline = predictor, baseline.row
         column_count = len(baseline.mean_effects)
         is_exact = column_count <= MAX_EXACT_COLUMN_COUNT
         self._coalitions = (_list_coalitions if is_exact else _sample_coalitions)(column_count)
+        self._scorer = CoalitionScorer(predictor, baseline.row, self._coalitions.masks)
+        layers = predictor.network.layers[1:]
+        weight_count = max(1, int(layers["fan_in"] @ layers["fan_out"]))
+        self._row_product_count = len(self._coalitions.masks) * weight_count
         self.denominator = int(self._coalitions.weights[:, 0].sum())
         self._offsets = baseline.mean_effects * self.denominator
 
     def compute_attributions(self, batch: Batch, pool: ThreadPool) -> Int64Array:
         """Return value minus mean effect by row and column, in logit units times denominator."""
         masks, before, after, weights = self._coalitions
-        attributions = np.empty((len(batch.levels), masks.shape[1]), np.int64)
-        task_row_count = max(1, _TASK_CELL_COUNT // masks.size)
-        task_count = -(-len(attributions) // task_row_count)
+        row_count, coalition_count = len(batch.levels), len(masks)
+        attributions = np.empty((row_count, masks.shape[1]), np.int64)
+        limits = (
+            _TASK_LOGIT_COUNT // coalition_count,
+            _TASK_PRODUCT_COUNT // self._row_product_count,
+        )
+        task_row_count = max(1, min(limits))
+        part_count = min(
+            pool.thread_count if row_count <= task_row_count else 1,
+            row_count * self._row_product_count // _MIN_TASK_PRODUCT_COUNT,
+            coalition_count // _MIN_TASK_COALITION_COUNT,
+        )
+        bounds = [coalition_count * index // part_count for index in range(1, part_count)]
+        parts = list(itertools.pairwise([0, *bounds, coalition_count]))
 
         def run_task(task_index: int) -> None:
             rows = slice(task_index * task_row_count, (task_index + 1) * task_row_count)
-            logits = self._score_coalitions(batch, rows, pool if task_count == 1 else None)
+            own_rows = Batch._make(array[rows] for array in batch)
+            logits = np.empty((len(own_rows.levels), coalition_count), np.int64)
+
+            def score_part(index: int) -> None:
+                start, stop = parts[index]
+                logits[:, start:stop] = self._scorer.compute_logits(own_rows, range(start, stop))
+
+            pool.run_tasks(score_part, len(parts))
             attributions[rows] = ((logits[:, after] - logits[:, before]) * weights).sum(axis=1)
 
-        pool.run_tasks(run_task, task_count)
+        pool.run_tasks(run_task, -(-row_count // task_row_count))
         return attributions - self._offsets
-
-    def _score_coalitions(self, batch: Batch, rows: slice, pool: ThreadPool | None) -> Int64Array:
-        """Return the logits by row and coalition."""
-        all_masks, numeric_count = self._coalitions.masks, batch.levels.shape[1]
-        levels, categories = batch.levels[rows, None], batch.categories[rows, None]
-        baseline, parts = self._baseline, []
-        for masks in np.array_split(all_masks, -(-all_masks.size // _TASK_CELL_COUNT)):
-            hybrids = allocate_batch(len(levels) * len(masks), numeric_count, categories.shape[2])
-            for target, values, mask, default in (
-                (hybrids.levels, levels, masks[:, :numeric_count], baseline.levels),
-                (hybrids.categories, categories, masks[:, numeric_count:], baseline.categories),
-            ):
-                # Unlike np.where, this is vectorized. A difference that wraps around wraps back.
-                target[:] = ((values - default) * mask + default).reshape(target.shape)
-            parts.append(self._predictor.compute_logits(hybrids, pool).reshape(len(levels), -1))
-        return np.concatenate(parts, axis=1, dtype=np.int64)
 
 
 def select_reasons(attributions: Int64Array, reason_count: int) -> Int64Array:
@@ -81,24 +90,29 @@ def select_reasons(attributions: Int64Array, reason_count: int) -> Int64Array:
 
 
 def _list_coalitions(column_count: int) -> _Coalitions:
-    """Return all coalitions, with the weights of Shapley's formula."""
+    """Return all coalitions in Gray code order, with the weights of Shapley's formula."""
     subsets, bits = np.arange(1 << column_count), 1 << np.arange(column_count)
     masks = subsets[:, None] & bits != 0
     before = np.stack([subsets[subsets & bit == 0] for bit in bits], axis=1)
     counts = [math.factorial(n) * math.factorial(column_count - 1 - n) for n in range(column_count)]
-    return _Coalitions(masks, before, before | bits, np.array(counts)[masks.sum(axis=1)[before]])
+    weights, order = np.array(counts)[masks.sum(axis=1)[before]], subsets ^ subsets >> 1
+    indices = np.argsort(order)
+    return _Coalitions(masks[order], indices[before], indices[before | bits], weights)
 
 
 def _sample_coalitions(column_count: int) -> _Coalitions:
     """Return the prefixes of fixed permutations and of their reverses.
 
-    One such pair is already exact if no more than two columns interact at a time.
+    One such pair is already exact if no more than two columns interact at a time. Its columns
+    join one by one, and then leave in the same order.
     """
     forward = np.array([_draw_ranks(pair, column_count) for pair in range(PERMUTATION_PAIR_COUNT)])
-    ranks = np.concatenate([forward, column_count - 1 - forward])
-    masks = ranks[:, None] < np.arange(column_count + 1)[:, None]
-    before = ranks + (column_count + 1) * np.arange(len(ranks))[:, None]
-    return _Coalitions(masks.reshape(-1, column_count), before, before + 1, np.ones_like(before))
+    prefixes = forward[:, None] <= np.arange(column_count)[:, None]
+    masks = np.concatenate([prefixes, ~prefixes], axis=1).reshape(-1, column_count)
+    joins = forward + 2 * column_count * np.arange(len(forward))[:, None]
+    leaves = joins + column_count
+    before, after = np.concatenate([joins, leaves + 1]), np.concatenate([joins + 1, leaves])
+    return _Coalitions(np.pad(masks, ((1, 0), (0, 0))), before, after, np.ones_like(before))
 
 
 def _draw_ranks(pair_index: int, column_count: int) -> list[int]:

@@ -31,16 +31,16 @@ class Predictor:
     """The forward pass without dropout. weights must not change while it is used. Thread-safe."""
 
     def __init__(self, job: Job, layout: Layout, weights: ComputeWeights) -> None:
-        self._layout = layout
-        self._network = describe_network(job, layout, weights, NO_DROPOUT)
-        build_entries(self._network.level_tables)
+        self.layout, self.weights = layout, weights
+        self.network = describe_network(job, layout, weights, NO_DROPOUT)
+        build_entries(self.network.level_tables)
 
     def compute_logits(self, batch: Batch, pool: ThreadPool | None) -> Int32Array:
         """Return one unclipped logit per record at formats.LOGIT_FRACTION, or a row of several.
 
         Without a pool, only the calling thread computes.
         """
-        layout, network = self._layout, self._network
+        layout, network = self.layout, self.network
         thread_count = pool.thread_count if pool else 1
         logits = np.empty((len(batch.levels), layout.target_count), np.int32)
         check_batch_shapes(network, batch[:2], len(logits))
