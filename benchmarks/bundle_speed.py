@@ -1,4 +1,4 @@
-"""Time `export`, `verify`, loading the model and reason codes, with 300M parameters.
+"""Time `export`, `verify` and loading the model, with 300M parameters.
 
     python -m benchmarks.bundle_speed DIRECTORY [--python OTHER/.venv/bin/python ...]
 

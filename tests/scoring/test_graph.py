@@ -137,6 +137,7 @@ def test_interrupted_command_resumes(bundle, inputs, tmp_path, monkeypatch, has_
 
 def test_command_line_scores_on_dask(bundle, inputs, cluster, tmp_path):
     options = "--scheduler", cluster.address, "--json"
+    bundle = shutil.copytree(bundle, tmp_path / "model", ignore=lambda *_: ["checkpoints"])
     metrics = json.loads(run_command("evaluate", bundle, inputs, *options).stdout)
     assert metrics["auc"] == api.evaluate(bundle, inputs).auc
     output = tmp_path / "scores.parquet"

@@ -62,8 +62,8 @@ class BundleSource:
             )
         self.bundle = Bundle(directory)
         self.step = self.bundle.summary.step if step is None else step
-        if step is not None:
-            self.bundle.read_manifest(step)  # its error lists the steps that the bundle has
+        if self.step != self.bundle.summary.step:
+            self.bundle.read_manifest(self.step)  # its error lists the steps that the bundle has
 
     def read_status(self) -> Status:
         return self.bundle.status

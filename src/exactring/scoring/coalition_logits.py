@@ -66,7 +66,8 @@ class CoalitionScorer:
         (parts,) = allocate_arrays([((self._input_columns.max() + 2, len(self._sums)), np.int32)])
         first_layer = self._weights, self._input_columns, self._baseline, self._sums
         inputs = self._encode_inputs(batch), self._steps[: coalitions.stop], coalitions.start
-        workspace = parts, block, *self._allocate_block(len(block), self._layout.layer_count)
+        activations, counts = self._allocate_block(len(block), self._layout.layer_count)
+        workspace = parts, block, activations, counts
         _score_coalitions(self._network, *first_layer, *inputs, *workspace, logits)
         return logits[:, :, 0] if self._layout.target_count == 1 else logits
 
@@ -132,11 +133,11 @@ def _score_coalitions(
         for unit in range(0, unit_count, LANE_COUNT):
             store_lanes(parts, (sums_index, unit), load_lanes(baseline_sums, unit))
         for index in range(len(input_columns)):
-            difference = np.int64(inputs[row, index]) - np.int64(baseline[index])
+            difference = int(np.int64(inputs[row, index]) - np.int64(baseline[index]))
             if difference != 0:
                 is_changed[input_columns[index]] = True
                 _add_multiple(parts, input_columns[index], weights, index, difference)
-        done_count = pending_count = np.int64(0)
+        done_count = pending_count = 0
         for step in range(len(steps)):
             column, sign = steps[step, 0], steps[step, 1]
             if is_changed[column] or step == first_step:
