@@ -113,6 +113,7 @@ The [manual](../README.md#manual) describes the present. [`bugs/`](bugs/) has th
 ## Audit and scoring
 
 - [audit-bundle](audit-bundle.md): What a bundle and a replay prove.
+- [streamed-export](streamed-export.md): One pass from the holders to the store, and one download.
 - [signatures](signatures.md): Raw Ed25519 over `SHA256SUMS`.
 - [lineage](lineage.md): The source files and options, outside the hash chain.
 - [cell-hashes](cell-hashes.md): Telling an erasure from an edit.
@@ -121,6 +122,7 @@ The [manual](../README.md#manual) describes the present. [`bugs/`](bugs/) has th
 - [supported-versions](supported-versions.md): Replaying on other library versions and another architecture.
 - [model-use](model-use.md): The best checkpoint, and scoring one row.
 - [reason-codes](reason-codes.md): Shapley values against a baseline from the bundle.
+- [scoring-graph](scoring-graph.md): `predict` and `evaluate` as tasks, and the commit of their parts.
 - [comparison](comparison.md): Paired confidence intervals from a histogram of scores.
 - [weighted-metrics](weighted-metrics.md): Sample weights only with `evaluate --weighted`.
 - [float-export](float-export.md): The float graph rounds as the integer model does.

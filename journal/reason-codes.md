@@ -59,3 +59,22 @@ recorded path, but then two machines could give two notices. The model decides i
 tests/audit/test_planted_reasons.py plants 12 kinds of cause, in models of 7 and of 30 columns. Each is the first reason for at least 190 of 200
 applicants; without histograms, so are the 10 that a minority has. Against Captum with the new baseline, 6 columns are still exact, and of 51
 the first reason is the same in 94.5% of the rows.
+
+## An incremental first layer
+
+Reasons cost 416 forward passes a row. They had to become three times faster without changing, which rules out fewer permutations and any approximation.
+Consecutive coalitions differ in one column, and the sums of layer 0 are exact integers. So each column's part is computed once a row, and a coalition costs one vector addition.
+A permutation and its reverse are one walk: the columns join, and leave in the same order. Up to 7 columns, a Gray code gives the walk. A column that equals the baseline costs no pass.
+
+Microseconds a row for 51 columns on three threads, in one run each. The reasons were identical.
+
+| Hidden layers | d4ffc713 | Incremental | Gain |
+|---|---|---|---|
+| 256 | 93 | 14 | 6.6x |
+| 256, 128 | 111 | 30 | 3.7x |
+| 512, 256 | 185 | 79 | 2.3x |
+| 1024, 1024 | 603 | 408 | 1.5x |
+| 2048, 2048, 2048, 512 | 3,833 | 2,951 | 1.3x |
+
+The target is missed for wide networks, in which the later layers have nearly all products. Multiplying only the differences of their inputs was not built:
+one column moves most active units, so the differences should be no sparser than the activations, whose zeros the GEMM already skips.

@@ -1,0 +1,30 @@
+# Streaming a bundle
+
+## Problem
+
+With 300M parameters, `export` took 52 s, `verify` 32 s and loading the model 21 s on four busy cores. The export ends the week, so every machine waits for it.
+Reading the code showed serial passes over the same bytes: fetch 64 chunks, write them, read them for the model file, hash the files, verify them, upload each file, and compute its MD5.
+From 64 machines, each holder has about one chunk of such a window, so nearly each of the 4,600 chunks of a checkpoint had its own TLS handshake. Every read from a store was made twice.
+
+## Roofline
+
+`SHA256SUMS` has the plain SHA-256 of each file, so each file passes through one core of one host: about 1.5 s for a checkpoint of 2.4 GB, at the 1.6 GB/s that a profile showed.
+That host receives each checkpoint once, and sends it, the model (1.2 GB) and the vocabularies (0.6 GB). Below about 2 GB/s, its outgoing link or its disk is the limit.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Workers upload their chunks as parts | Not built. The exporter must still receive every byte to hash the file. A part is 5 MB of consecutive chunks, which no worker holds, and workers would need write access |
+| Tree hashes in `SHA256SUMS` | Not built. `sha256sum -c` would no longer check a bundle |
+| One pass: four windows in flight on reused connections, with the checks, the file hash, the model file and the uploads on other threads | Chosen |
+| Claim the prefix, then upload whole objects | Not built. A failed export would have disturbed another writer, and the claim's file is known only at the end |
+| Upload parts at once, but complete them only after the claim | Chosen. Parts are invisible, so the protocol for two writers is unchanged, and a refused bundle leaves no object |
+
+The stream passes through `check_checkpoint`, the function that `verify` uses, so the bundle is still checked before it is named. It is no longer read back from the page cache.
+A part is confirmed by its ETag, and sent again while it is in memory. Where ETags are no MD5, as under a KMS key, it is read back.
+A lost archive is recomputed from the run's previous one, since the bundle's copy is no longer local.
+
+A hashed file is downloaded once, in six concurrent ranges. Only a mismatch repeats the read with confirmed downloads, so damage in transit is still never reported as an altered bundle.
+
+In a profile of loading 49M parameters, filling the vocabularies' hash table took 41%, more than all the work on the weights. The two now run at the same time.
