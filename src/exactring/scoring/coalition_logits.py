@@ -67,8 +67,8 @@ class CoalitionScorer:
         first_layer = self._weights, self._input_columns, self._baseline, self._sums
         inputs = self._encode_inputs(batch), self._steps[: coalitions.stop], coalitions.start
         activations, counts = self._allocate_block(len(block), self._layout.layer_count)
-        workspace = parts, block, activations, counts
-        _score_coalitions(self._network, *first_layer, *inputs, *workspace, logits)
+        arguments = *first_layer, *inputs, parts, block, activations, counts, logits
+        _score_coalitions(self._network, *arguments)
         return logits[:, :, 0] if self._layout.target_count == 1 else logits
 
     def _allocate_block(self, row_count: int, layer_count: int) -> list[np.ndarray]:
