@@ -47,7 +47,7 @@ def read_split(
         names -= plan.roles.keys | plan.roles.compared | notation.decisions.text_names
         request = replace(request, number_columns=names, has_decimal_point=has_decimal_point)
         request = replace(request, prefers_large_chunks=True)
-    return read_chunks(plan, split, request)
+    return read_chunks(plan, split, replace(request, has_large_chunks=True))
 
 
 def read_included_rows(

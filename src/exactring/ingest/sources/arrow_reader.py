@@ -28,6 +28,7 @@ CHUNK_CELL_COUNT = 1 << 21
 CHUNK_ROW_COUNT = 1 << 17
 CHUNK_BYTES = 16 << 20
 _MAX_GROUP_FACTOR = 6  # twice the size of the largest row group that is one chunk, in chunks
+_MAX_LARGE_GROUP_FACTOR = 4
 _READ_BUFFER_BYTES = 1 << 16  # without one, Arrow reads a row group's columns whole
 
 _LOGICAL_TYPES = "UUID", "INTERVAL"
@@ -151,8 +152,9 @@ def _build_chunk(source_name: str, part: TablePart, request: ReadRequest) -> Chu
     )
 
 
-def _choose_row_count(column_count: int, row_bytes: float) -> int:
-    row_counts = CHUNK_CELL_COUNT // max(1, column_count), int(CHUNK_BYTES / max(1, row_bytes))
+def _choose_row_count(column_count: int, row_bytes: float, is_large: bool = False) -> int:
+    cell_count = CHUNK_CELL_COUNT * (2 if is_large else 1)
+    row_counts = cell_count // max(1, column_count), int(CHUNK_BYTES / max(1, row_bytes))
     return max(1, min(CHUNK_ROW_COUNT, *row_counts))
 
 
@@ -199,7 +201,8 @@ def read_parquet(
         logical_types = list_logical_types(pa.schema(map(schema.field, names)), file.schema)
         groups = list(map(metadata.row_group, range(metadata.num_row_groups)))
         row_bytes = sum(group.total_byte_size for group in groups) / metadata.num_rows
-        row_count = _choose_row_count(len(names), row_bytes)
+        row_count = _choose_row_count(len(names), row_bytes, request.has_large_chunks)
+        group_factor = _MAX_LARGE_GROUP_FACTOR if request.has_large_chunks else _MAX_GROUP_FACTOR
         row_count = min(row_count, request.max_batch_row_count or row_count)
         sizes = np.array([group.num_rows for group in groups])
         first_group = int(np.searchsorted(sizes.cumsum(), first_row, "right"))
@@ -223,7 +226,7 @@ def read_parquet(
         # this thread waits for the slowest column of each batch.
         def is_chunk(index: int) -> bool:
             is_whole = index > first_group or skipped_count == 0
-            return bool(is_whole and row_count <= 2 * sizes[index] <= _MAX_GROUP_FACTOR * row_count)
+            return bool(is_whole and row_count <= 2 * sizes[index] <= group_factor * row_count)
 
         group_indices = range(first_group, stop_group or len(groups))
         for are_chunks, run in itertools.groupby(group_indices, is_chunk):

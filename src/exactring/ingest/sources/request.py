@@ -32,6 +32,7 @@ class ReadRequest:
     has_decimal_point: Callable[[str, str], bool] = lambda _name, _separator: False
     max_batch_row_count: int | None = None  # a hint, if only the first rows may be needed
     prefers_large_chunks: bool = False  # of a CSV file: faster on many threads, for more memory
+    has_large_chunks: bool = False  # of Parquet: more memory, and fewer waits for the GIL
     needs_cells: bool = True  # else a CSV chunk only has its row count and its csv_rows
     converts_periods: bool = True  # else a pandas Period is its ordinal number
     keeps_invalid_bytes: bool = False  # until Chunk.refuse_footer, since the row may be excluded

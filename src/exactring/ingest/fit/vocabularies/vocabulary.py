@@ -1,6 +1,6 @@
 """The categories of keys. Arrow's hash tables would be rebuilt at each call."""
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Sequence
 
 import numpy as np
 import pyarrow as pa
@@ -35,10 +35,8 @@ def list_first_rows(indices: Int32Array) -> Int64Array:
 class Vocabularies:
     """The keys of each categorical column, in the order of their categories."""
 
-    def __init__(self, vocabularies: Iterable[pa.Array], key_count: int = 0) -> None:
-        """key_count is their total, if they are loaded one at a time."""
-        if isinstance(vocabularies, Sequence):
-            key_count = sum(map(len, vocabularies))
+    def __init__(self, vocabularies: Sequence[pa.Array]) -> None:
+        key_count = sum(map(len, vocabularies))
         self._table, parts = KeyTable(key_count), [np.array([OTHER_CATEGORY], np.int32)]
         for column, texts in enumerate(vocabularies):
             rows, count = np.arange(len(texts), dtype=np.int32), len(self._table)
