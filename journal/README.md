@@ -95,6 +95,9 @@ The [manual](../README.md#manual) describes the present. [`bugs/`](bugs/) has th
 - [table-snapshots](table-snapshots.md): Delta Lake and Iceberg: the library lists the files, and each task applies its own deletions.
 - [csv-chunks](csv-chunks.md): Larger chunks, not smaller splits, make CSV fast on one host; the count of an object also hashes it.
 - [prepare](prepare.md): The speed of the sequential reader; replaced by [prepare-graph](prepare-graph.md).
+- [prepare-speed](prepare-speed.md): Hash tables, cell hashes and chunk sizes of `prepare`.
+- [dask-engine](dask-engine.md): The tasks of `prepare` on many machines.
+- [input-downloads](input-downloads.md): Catching damage in transit with two downloads in all.
 - [prepare-graph](prepare-graph.md): `prepare` as repeatable tasks.
 - [dataset-pages](dataset-pages.md): Each page carries its own hash path.
 - [dataset-format-4](dataset-format-4.md): Parts that tasks write alone, shorter hash paths, and a target matrix.

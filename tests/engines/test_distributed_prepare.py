@@ -10,6 +10,7 @@ import pyarrow.parquet as pq
 import pytest
 
 from exactring import api
+from exactring.audit.rebuild import rebuild_dataset
 from exactring.datasets.parts import list_part_names
 from exactring.engines import task_runner
 from exactring.engines.dask_engine import DaskEngine
@@ -106,6 +107,9 @@ def test_two_weeks_and_a_rebuild_from_store_to_store(cluster, inputs, expected, 
     bundle = train_and_export(job, tmp_path, worker_count=2).bundle
     options = "--output", f"s3://{BUCKET}/rebuilt", "--scheduler", cluster.address
     assert run_json_command("rebuild", bundle, INPUT_URL, *options)["dataset_hash"] == dataset_hash
+    parted = parse_path(f"s3://{BUCKET}/parted")  # the job's exclusion is checked in stored parts
+    result = rebuild_dataset(bundle, INPUT_URL, parted, scheduler=cluster.address)
+    assert result.dataset_hash == dataset_hash
 
 
 def test_interrupted_client_resumes_and_late_tasks_change_nothing(

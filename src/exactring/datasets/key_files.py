@@ -32,7 +32,14 @@ def describe_block(lines: bytes | memoryview) -> bytes:
 class KeyFile:
     """Key column column_index of the dataset in directory, which has manifest. Thread-safe."""
 
-    def __init__(self, directory: Path, manifest: Manifest, column_index: int) -> None:
+    def __init__(
+        self,
+        directory: Path,
+        manifest: Manifest,
+        column_index: int,
+        part_directory: Path | None = None,
+    ) -> None:
+        self._part_directory = part_directory  # as in DatasetFile
         path = directory / get_key_index_name(column_index)
         index_bytes = -(-manifest.record_count // BLOCK_RECORD_COUNT) * INDEX_ENTRY.itemsize
         index = read_verified_file(path, manifest.key_columns[column_index].file_hash, index_bytes)
@@ -40,7 +47,7 @@ class KeyFile:
         self._entries, self._record_count = np.frombuffer(index, INDEX_ENTRY), manifest.record_count
         self._offsets = np.concatenate([[0], self._entries["byte_count"].cumsum()])
         self._path = directory / get_keys_name(column_index)
-        self._file = locate_file(self._path, int(self._offsets[-1]))
+        self._file = locate_file(self._path, int(self._offsets[-1]), self._part_directory)
 
     def find_records(self, minimum: int, maximum: int) -> Int64Array:
         """Return the ranges of the blocks whose bounds overlap these, which must fit an int64."""
@@ -70,7 +77,7 @@ class KeyFile:
         try:
             content = bytearray(self._file.read_range(start, stop - start))
         except InputError:  # a repeated `prepare` may have written other parts
-            self._file = locate_file(self._path, int(self._offsets[-1]))
+            self._file = locate_file(self._path, int(self._offsets[-1]), self._part_directory)
             content = bytearray(self._file.read_range(start, stop - start))
         for block in blocks:
             offset, entry = int(self._offsets[block]), self._entries[block]

@@ -52,10 +52,19 @@ def list_part_names(directory: Path) -> set[str]:
 
 
 class DatasetFile:
-    """The byte_count bytes of the dataset's file path, stored as extents, or else as itself."""
+    """The byte_count bytes of the dataset's file path, stored as extents, or else as itself.
 
-    def __init__(self, path: Path, byte_count: int, extents: list[Extent] | None = None) -> None:
-        self._directory = path.parent
+    If the dataset is still staged, part_directory has the parts that its tasks have uploaded.
+    """
+
+    def __init__(
+        self,
+        path: Path,
+        byte_count: int,
+        extents: list[Extent] | None = None,
+        part_directory: Path | None = None,
+    ) -> None:
+        self._directory, self._part_directory = path.parent, part_directory
         self.extents = extents or [Extent(path.name, 0, byte_count)]
         *self.offsets, total = itertools.accumulate((e.byte_count for e in self.extents), initial=0)
         if total != byte_count:
@@ -78,6 +87,8 @@ class DatasetFile:
             size = min(stop - offset, extent.byte_count - skipped_bytes)
             assert size > 0, f"{offset=} is past the end of the file"
             path, file_offset = self._directory / extent.name, extent.file_offset + skipped_bytes
+            if self._part_directory and not path.is_file():
+                path = self._part_directory / extent.name
             try:
                 contents.append(self._read_file_range(path, file_offset, size))
             except OSError as error:
@@ -103,13 +114,13 @@ class DatasetFile:
             return content
 
 
-def locate_file(path: Path, byte_count: int) -> DatasetFile:
+def locate_file(path: Path, byte_count: int, part_directory: Path | None = None) -> DatasetFile:
     """Return the records or keys that a dataset's manifest names as path."""
     try:
         extents = None if path.is_file() else read_part_table(path.parent).get(path.name)
     except OSError as error:
         raise InputError(f"cannot read dataset file: {error}") from error
-    return DatasetFile(path, byte_count, extents)
+    return DatasetFile(path, byte_count, extents, part_directory)
 
 
 def check_file_size(path: Path, byte_count: int, expected_byte_count: int) -> None:

@@ -194,7 +194,8 @@ def _run_stages(
         lineage = build_lineage(dataset_hash, hashes.sources, options, dialect)
         lineage = replace(lineage, snapshots=list_snapshots(sources))
         if rebuild:
-            rebuild.check_dataset(directory, manifest, list_retained_records(evidence))
+            retained = list_retained_records(evidence)
+            rebuild.check_dataset(directory, part_plan.part_directory, manifest, retained)
             copy_dataset_exclusions(rebuild.get_carried_exclusions(), directory)
             lineage = rebuild.complete_lineage(lineage)
         elif account:

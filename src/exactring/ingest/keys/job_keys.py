@@ -169,7 +169,7 @@ def select_job_records(directory: Path, column_filter: ColumnFilter) -> JobSelec
 
 
 def match_job_items(
-    directory: Path, name: str, items: Sequence[StoredExclusion]
+    directory: Path, name: str, items: Sequence[StoredExclusion], part_directory: Path | None = None
 ) -> Iterator[tuple[int, Mask]]:
     """Yield for parts of a dataset their first index, and which records items select in a job."""
     manifest = read_manifest(directory)
@@ -177,7 +177,8 @@ def match_job_items(
         raise MismatchError(
             f"no job can have an exclusion on column {name!r}: the keys are {names}"
         )
-    for first_index, part in _match_parts(directory, manifest, _plan_column(manifest, name, items)):
+    column = _plan_column(manifest, name, items)
+    for first_index, part in _match_parts(directory, manifest, column, True, part_directory):
         yield first_index, part.is_selected
 
 
@@ -248,11 +249,15 @@ def _plan_column(manifest: Manifest, name: str, items: Sequence[StoredExclusion]
 
 
 def _match_parts(
-    directory: Path, manifest: Manifest, column: ColumnPlan, has_dates: bool = True
+    directory: Path,
+    manifest: Manifest,
+    column: ColumnPlan,
+    has_dates: bool,
+    part_directory: Path | None = None,
 ) -> Iterator[tuple[int, _PartMatches]]:
     """has_dates is false if a --date-format may give a text key another date."""
     index = [item.name for item in manifest.key_columns].index(column.name)
-    key_file = KeyFile(directory, manifest, index)
+    key_file = KeyFile(directory, manifest, index, part_directory)
     parts = [
         (start, min(start + _PART_RECORD_COUNT, stop))
         for first, stop in _find_candidate_records(key_file, manifest, column).tolist()

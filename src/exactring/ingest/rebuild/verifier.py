@@ -96,9 +96,13 @@ class RebuildVerifier:
         return hashes._replace(sources=sources)
 
     def check_dataset(
-        self, directory: Path, manifest: Manifest, retained_records: Mapping[str, int]
+        self,
+        directory: Path,
+        part_directory: Path,
+        manifest: Manifest,
+        retained_records: Mapping[str, int],
     ) -> None:
-        """directory has manifest and its key files.
+        """directory has manifest, and part_directory the tasks' parts of its key files.
 
         retained_records has, by column, an included record that an exclusion of `prepare` selects.
         """
@@ -116,7 +120,7 @@ class RebuildVerifier:
             )
         job_items = claims.exclusions.job_items or ()
         for column in sorted({item.column for item in job_items}):
-            for start, is_match in match_job_items(directory, column, job_items):
+            for start, is_match in match_job_items(directory, column, job_items, part_directory):
                 is_match &= ~claims.skipped.build_mask(start, start + len(is_match))
                 if is_match.any():
                     raise build_retained_error(column, start + int(is_match.argmax()), False)

@@ -1,0 +1,21 @@
+# Catching damage in transit with two downloads in all
+
+No hash covers an input, so each range was downloaded until two copies agreed. With two passes and the file's hash, commit d4ffc713 downloaded 34.5 GB for 3.7 GB, and read each upload back.
+
+| Option | Downloads | Verdict |
+|---|---|---|
+| Confirm each range at once, and keep the file for the second pass | 2 | Needs the encode task on the scan's machine, and disk for the input |
+| Compare with the ETag | 1 for each pass | The ETag of a multipart or encrypted object is no known function of its bytes |
+| The second pass confirms the first | 2 | Chosen |
+
+A scan returns a CRC-32 for each block of 128 KiB. The encode task compares its own blocks, and downloads those that it did not need. If its own copy was damaged, it downloads that block again.
+If the scan's was, the command starts again with immediate confirmation. That is simple, but repeats all the work; repeating one scan was not built.
+
+Damage can also cause a refusal before any encode task runs, such as invalid UTF-8. So every refusal first confirms the scans' blocks.
+
+A file's SHA-256 needs all its bytes in order. One task therefore reads a whole object of up to 512 MiB, through a cache on disk. A larger one keeps its parallel splits,
+and the download for its hash confirms them. Unless its parsed rows are cached, that makes three downloads. A tree hash would avoid the third, but `sha256sum` could not check it.
+
+An upload's ETag is a known function, since we choose its parts. If it equals the MD5, the object is not read back.
+
+For four files of 92 MB on SeaweedFS, a proxy counted 2.14 times the input, and no read-back. The excess is planning, mostly the first row group, which the client reads with confirmation.
