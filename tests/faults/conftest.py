@@ -18,7 +18,7 @@ def references(tmp_path_factory):
 
 @pytest.fixture
 def recompute_options():
-    """Only steps that are not recomputed overlap. test_recomputed_steps.py has the default."""
+    """Most scenarios have row checks alone. test_recomputed_steps.py has the default."""
     return ("--recompute-fraction", 0)
 
 

@@ -5,6 +5,7 @@ Such a machine need not have the dataset. It then asks a computing worker to rea
 
 import contextlib
 import functools
+import threading
 from pathlib import Path
 from typing import NoReturn
 
@@ -45,6 +46,7 @@ class CheckedRecords:
         self.schedule, self._engine = engine.schedule, engine
         self._peer_address, self._cancellation = peer_address, cancellation
         self._connection: Connection | None = None
+        self._connection_lock = threading.Lock()  # a long check reads beside the next step's read
         if not isinstance(dataset, S3Path):  # only computing machines cache its shards
             with contextlib.suppress(InputError), engine.resources.watchdog.watch_operation():
                 self._engine = engine._replace(source=open_source(engine.job, dataset))
@@ -61,7 +63,7 @@ class CheckedRecords:
         groups = np.split(indices, range(_RECORDS_PER_REQUEST, len(indices), _RECORDS_PER_REQUEST))
         fields = step, cursor, positions.start, positions.stop
         try:
-            with self._engine.resources.watchdog.declare_wait("pages"):
+            with self._engine.resources.watchdog.declare_wait("pages"), self._connection_lock:
                 parts = [self._request_records(RecordRequest(*fields, g.tobytes())) for g in groups]
         except OSError as error:
             self._cancellation.raise_if_cancelled()
