@@ -28,3 +28,12 @@ A lost archive is recomputed from the run's previous one, since the bundle's cop
 A hashed file is downloaded once, in six concurrent ranges. Only a mismatch repeats the read with confirmed downloads, so damage in transit is still never reported as an altered bundle.
 
 In a profile of loading 49M parameters, filling the vocabularies' hash table took 41%, more than all the work on the weights. The two now run at the same time.
+
+## Results
+
+[performance.md](../docs/reference/performance.md#scoring) has the times on a local disk: `export` gains 2.7x, but `verify` only 1.2x and loading 1.1x, against a target of 2x each.
+The changes were timed together. The upload to a store was tested for its byte counts, but not timed.
+
+The guess that the double download and the serial checks explained all three was wrong for a local bundle. `verify` is near its floor: the imports, and one SHA-256 of the checkpoint.
+A cold profile of loading had 3.7 s of imports, 2.4 s for reading and splitting the vocabularies, and 5.1 s for building their one hash table of 18 million keys on one thread; the weights' 3.0 s overlap those.
+One table for each column or partition, built in parallel, has not been tried.
