@@ -95,6 +95,15 @@ def test_workers_outlast_a_failed_export_and_exit_once_the_bundle_is_complete(tm
         assert wait_for_exits(coordinator, *machines) == [0, 0, 0]
 
 
+def test_workers_exit_after_the_export_while_the_coordinator_keeps_running(tmp_path):
+    job, bundle = write_job_file(tmp_path / "job.toml"), tmp_path / "bundle"
+    with ExitStack() as stack:
+        coordinator, url = start_coordinator(stack, job, tmp_path / "run", "--output", bundle)
+        assert wait_for_exits(*start_machines(stack, url, tmp_path)) == [0, 0]
+        assert coordinator.poll() is None
+        assert run_json_command("verify", bundle)["step"] == 12
+
+
 def test_a_stop_before_the_last_step_is_no_success(tmp_path):
     job, bundle = write_job_file(tmp_path / "job.toml", ENDLESS_STEP_COUNT), tmp_path / "bundle"
     with ExitStack() as stack:

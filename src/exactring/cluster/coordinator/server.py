@@ -230,7 +230,7 @@ async def _wait_for_end(
                     break
             if driver.has_ended:  # its connections are closed, so the next term delivers Done
                 continue
-            driver.release_done()
+        driver.release_done()
         if settings.exit_when_done:
             return status
 
