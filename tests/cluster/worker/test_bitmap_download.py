@@ -33,7 +33,8 @@ def test_each_part_is_progress_and_no_disk_stall(tmp_path, monkeypatch):
 
     monkeypatch.setattr(blob_store, "PART_BYTES", 30)
     monkeypatch.setattr(CoordinatorClient, "read_blob_part", read_bitmap_part)
-    probation = Probation(SimpleNamespace(job=job, dataset_path=None, step=0, last_step=1), [0], 2)
+    plan = SimpleNamespace(job=job, dataset_path=None, step=0, last_step=1, failed_check_count=0)
+    probation = Probation(plan, [0], 2)
     run_probation(
         resources,
         probation,
