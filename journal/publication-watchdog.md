@@ -29,3 +29,8 @@ rebuilds the `Leader` from the machines. If it stalls too, the damage is in a mo
 
 **Tested** with real processes and a leader that drops the reports, for one term and for two (`tests/cluster/test_damaged_coordinator.py`).
 Whether it ends the six unexplained stalls is not known: they occurred about once in 700 trials, and the campaign was not repeated.
+
+## Stall reports disabled it
+
+The watchdog counted every message but two as progress. Since suspicion, a worker that waits for a publication sends `Stalled`, and answers the leader's ping with `Pong`, so the watchdog never expired.
+`test_a_leader_that_loses_a_save_ends_its_term_and_then_its_process` found it. Both messages are now exempt, as any further periodic message must be.

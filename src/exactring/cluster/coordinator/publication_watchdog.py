@@ -4,7 +4,10 @@ It reads only the workers' messages, because the Leader's own memory may be what
 (journal/publication-watchdog.md).
 """
 
-from exactring.cluster.protocol import EpochConfirmation, Heartbeat, WorkerMessage
+from exactring.cluster.protocol import EpochConfirmation, Heartbeat, Pong, Stalled, WorkerMessage
+
+# Reads of the status cause the first, and workers that wait for a publication cause the others.
+_MESSAGES_WITHOUT_PROGRESS = EpochConfirmation, Stalled, Pong
 
 
 class PublicationWatchdog:
@@ -19,7 +22,7 @@ class PublicationWatchdog:
             self._heartbeats.pop(connection_id, None)
         elif isinstance(message, Heartbeat):
             self._heartbeats[connection_id] = message
-        elif not isinstance(message, EpochConfirmation):  # each read of the status causes those
+        elif not isinstance(message, _MESSAGES_WITHOUT_PROGRESS):
             self.stall_s = 0.0
 
     def add_interval(self, interval_s: float, lacks_voters: bool) -> None:
