@@ -18,6 +18,7 @@ from exactring.cluster.protocol import MachineState
 from exactring.errors import InputError
 from exactring.job.hashes import hash_job
 from exactring.job.revision import find_revision_problem
+from exactring.storage.checkpoints.manifest import hash_manifest
 from exactring.storage.commit_record import (
     CommitRecord,
     History,
@@ -148,7 +149,9 @@ class Discovery:
 
     def receive_history(self, worker: Worker, reply: protocol.HistoryReply) -> None:
         entries, record = worker.take_pages(), reply.record
-        history = History(record, reply.job, entries, reply.manifests)
+        # HistoryRepair fetches each manifest that is dropped here.
+        intact = {key: item for key, item in reply.manifests.items() if hash_manifest(item) == key}
+        history = History(record, reply.job, entries, intact)
         if _is_intact(history):
             self._history = history
         else:
