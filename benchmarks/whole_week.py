@@ -63,10 +63,10 @@ def edit_job(path: Path, sample_count: int, assignments: list[str]) -> None:
     batch_size = int(values.get("global_batch_size", tomllib.loads(text)["global_batch_size"]))
     values.setdefault("steps", -(-sample_count // batch_size))
     values.setdefault("warmup_steps", int(values["steps"]) // 10)
-    for key, value in values.items():
-        text, match_count = re.subn(rf"(?m)^{key} = .*$", f"{key} = {value}", text)
-        if match_count != 1:
-            raise SystemExit(f"{path} has {match_count} lines with the key {key}, not 1")
+    for key, value in values.items():  # the first match precedes a key of the pilot
+        text, match_count = re.subn(rf"(?m)^{key} = .*$", f"{key} = {value}", text, count=1)
+        if not match_count:
+            raise SystemExit(f"{path} has no key {key}")
     path.write_text(text + EXCLUDED_WEEK)
 
 
