@@ -156,3 +156,5 @@ The [manual](../README.md#manual) describes the present. [`bugs/`](bugs/) has th
 - [large-clusters](large-clusters.md): The first runs on 128, 512 and 999 machines.
 - [two-billion-rows](two-billion-rows.md): The whole job on two billion rows.
 - [superseded-measurements](superseded-measurements.md): Tables of released or replaced code, moved from the manual.
+
+[The new step and the pipeline on real machines](real-machines-step-and-week.md) has the first runs on 64 x 8 cores.
