@@ -49,7 +49,12 @@ def run_stage(name: str, *arguments: object) -> dict[str, Any]:
     )
     if exit_code:
         raise SystemExit(f"{name} exited with {exit_code}: {output.decode()}")
-    return json.loads(output)
+    result = json.loads(output)
+    for phase in result.get("phases", ()):
+        print(f"  {phase['name']:12} {phase['wall_s']:7.1f} s; {phase['processor_s']:7.1f} s here")
+        for tasks in phase.get("tasks", ()):
+            print(f"    {tasks}", flush=True)
+    return result
 
 
 def edit_job(path: Path, sample_count: int, assignments: list[str]) -> None:

@@ -106,7 +106,10 @@ def test_two_weeks_and_a_rebuild_from_store_to_store(cluster, inputs, expected, 
     )
     bundle = train_and_export(job, tmp_path, worker_count=2).bundle
     options = "--output", f"s3://{BUCKET}/rebuilt", "--scheduler", cluster.address
-    assert run_json_command("rebuild", bundle, INPUT_URL, *options)["dataset_hash"] == dataset_hash
+    summary = run_json_command("rebuild", bundle, INPUT_URL, *options)
+    assert summary["dataset_hash"] == dataset_hash
+    (tasks,) = next(phase["tasks"] for phase in summary["phases"] if phase["name"] == "encode")
+    assert tasks["total_s"] >= tasks["longest_s"] > 0
     parted = parse_path(f"s3://{BUCKET}/parted")  # the job's exclusion is checked in stored parts
     result = rebuild_dataset(bundle, INPUT_URL, parted, scheduler=cluster.address)
     assert result.dataset_hash == dataset_hash

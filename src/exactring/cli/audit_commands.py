@@ -142,10 +142,12 @@ def run_rebuild(
 ) -> None:
     """Prepare a bundle's dataset again from its source files, with the recorded options."""
     from exactring.audit.rebuild import rebuild_dataset
+    from exactring.engines.phases import record_phases
 
-    result = rebuild_dataset(
-        bundle, inputs, output_directory, worker_count, snapshot=snapshot, scheduler=scheduler
-    )
+    with record_phases() as phases:
+        result = rebuild_dataset(
+            bundle, inputs, output_directory, worker_count, snapshot=snapshot, scheduler=scheduler
+        )
     summary = {
         "record_count": result.manifest.record_count,
         "dataset_hash": result.dataset_hash,
@@ -153,7 +155,8 @@ def run_rebuild(
     }
     for warning in result.warnings:
         print(f"warning: {warning}", file=sys.stderr)
-    print_result(summary | {"warnings": result.warnings} if as_json else summary, as_json)
+    details = {"warnings": result.warnings, "phases": phases}
+    print_result(summary | details if as_json else summary, as_json)
 
 
 def run_replay(

@@ -16,6 +16,7 @@ from exactring.cli.output import print_json
 from exactring.compat.reader_options import unquotes_exclusion_files
 from exactring.datasets.manifest import RESERVED_CATEGORY_COUNT, PercentMode
 from exactring.datasets.stored_keys import MAX_EXCLUDED_VALUE_COUNT, check_value_count
+from exactring.engines.phases import Phase, record_phases
 from exactring.errors import InputError
 from exactring.ingest.options import (
     DEFAULT_MAX_CATEGORIES,
@@ -224,9 +225,10 @@ def run_prepare(
         from exactring.compat.dispatch import prepare_dataset
         from exactring.ingest.sources.listing import select_snapshot
 
-    inputs = select_snapshot(inputs, snapshot)
-    result = prepare_dataset(inputs, output, options, dialect, workers, scheduler=scheduler)
-    _print_dataset(result, as_json)
+    with record_phases() as phases:
+        inputs = select_snapshot(inputs, snapshot)
+        result = prepare_dataset(inputs, output, options, dialect, workers, scheduler=scheduler)
+    _print_dataset(result, phases, as_json)
 
 
 def run_samples(
@@ -333,7 +335,7 @@ def _describe_columns(result: "PrepareResult") -> dict[str, str]:
     return {spelling: types.get(name, "ignored") for name, spelling in result.spellings.items()}
 
 
-def _print_dataset(result: "PrepareResult", as_json: bool) -> None:
+def _print_dataset(result: "PrepareResult", phases: list[Phase], as_json: bool) -> None:
     if result.resumed_at is not None:
         print(f"resumed an interrupted command at {result.resumed_at}", file=sys.stderr)
     for warning in result.warnings:
@@ -352,7 +354,7 @@ def _print_dataset(result: "PrepareResult", as_json: bool) -> None:
         summary["snapshot"] = ", ".join(item.snapshot_id for item in result.snapshots)
     if as_json:
         summary |= {"exclusion_counts": result.exclusion_counts} if result.exclusion_counts else {}
-        print_json({"columns": columns, **summary, "warnings": result.warnings})
+        print_json({"columns": columns, **summary, "warnings": result.warnings, "phases": phases})
         return
     # A name from a file must not reach the terminal as a control sequence.
     names = [name if name.isprintable() else ascii(name) for name in columns]

@@ -22,13 +22,13 @@ from distributed import Client, KilledWorker
 from exactring.engines import dask_worker
 from exactring.engines.dask_worker import METADATA_KEY, Call, SharedArguments
 from exactring.engines.engine import ClusterError, Engine, EngineUsageError, Result
+from exactring.engines.phases import add_task_times
 from exactring.engines.releases import build_checked_call
 from exactring.engines.shared_files import SHARED_NAME_PREFIX
 from exactring.errors import ExactringError
 from exactring.object_store import S3Path
 from exactring.object_store.exclusive_upload import upload_checked_file
 from exactring.system.files import hash_file, replace_durably
-from exactring.system.tracing import record_span
 
 CONNECT_TIMEOUT_S = 10.0
 WORKER_TIMEOUT_S = 120.0  # for a cluster without workers, which may be starting
@@ -135,7 +135,7 @@ class DaskEngine(Engine):
                     raise outcome
                 yield dask_worker.unpack_value(*outcome[:2])
         finally:
-            record_span(name, start_s, **stage.summarize_durations())
+            add_task_times(name, start_s, stage.durations_s, stage.copy_count)
             with suppress(ClusterError), self._translate_errors():
                 stage.cancel_tasks()
                 self._client.set_metadata(keys, None)
@@ -216,18 +216,18 @@ class _Stage:
         self._run_task = functools.partial(run_checked, "run_call")
         self._futures: dict[int, list[Any]] = {}  # of the unfinished tasks
         self._finished: queue.SimpleQueue[tuple[int, _Outcome]] = queue.SimpleQueue()
-        self._copy_count, self._progress_s, self._durations_s = 0, 0.0, list[float]()
+        self.copy_count, self._progress_s, self.durations_s = 0, 0.0, list[float]()
         self.outcomes: dict[int, _Outcome] = {}
 
     def submit_tasks(self, indices: Sequence[int], workers: Sequence[str] | None = None) -> None:
         futures = self._client.map(
             self._run_task,
             [self._calls[index] for index in indices],
-            key=[(self._name, index, self._copy_count) for index in indices],
+            key=[(self._name, index, self.copy_count) for index in indices],
             workers=workers,
             allow_other_workers=workers is not None,
         )
-        self._copy_count, self._progress_s = self._copy_count + 1, time.monotonic()
+        self.copy_count, self._progress_s = self.copy_count + 1, time.monotonic()
         for index, future in zip(indices, futures, strict=True):
             self._futures.setdefault(index, []).append(future)
             self._client.loop.add_callback(self._receive_outcome, index, future)
@@ -241,26 +241,18 @@ class _Stage:
         if futures := self._futures.pop(index, None):
             self.outcomes[index], self._progress_s = outcome, time.monotonic()
             if not isinstance(outcome, BaseException):
-                self._durations_s.append(outcome[2])
+                self.durations_s.append(outcome[2])
             if len(futures) > 1:
                 self._client.cancel(futures)
         return True
 
     def repeat_stragglers(self) -> None:
-        timeout_s = STRAGGLER_FACTOR * statistics.median(self._durations_s or [0])
-        timeout_s = max(MIN_STRAGGLER_TIMEOUT_S, timeout_s) * self._copy_count
-        if self._copy_count < _MAX_COPY_COUNT and time.monotonic() > self._progress_s + timeout_s:
+        timeout_s = STRAGGLER_FACTOR * statistics.median(self.durations_s or [0])
+        timeout_s = max(MIN_STRAGGLER_TIMEOUT_S, timeout_s) * self.copy_count
+        if self.copy_count < _MAX_COPY_COUNT and time.monotonic() > self._progress_s + timeout_s:
             idle = [worker for worker, keys in self._client.processing().items() if not keys]
             if indices := sorted(self._futures)[: len(idle)]:
                 self.submit_tasks(indices, random.sample(idle, len(indices)))
-
-    def summarize_durations(self) -> dict[str, float]:
-        return {
-            "task_count": len(self._calls),
-            "total_s": round(sum(self._durations_s), 2),
-            "longest_s": round(max(self._durations_s, default=0), 2),
-            "copy_count": self._copy_count,
-        }
 
     def cancel_tasks(self) -> None:
         if self._futures:

@@ -20,6 +20,7 @@ from exactring.datasets.parts import PART_NAME_PATTERN
 from exactring.datasets.stored_keys import ExclusionCount
 from exactring.datasets.stored_lineage import TableSnapshot
 from exactring.engines.engine import Engine
+from exactring.engines.phases import start_phase
 from exactring.engines.task_runner import TaskRunner
 from exactring.errors import InputError
 from exactring.ingest.cells.split_hashes import merge_split_hashes
@@ -89,6 +90,7 @@ def prepare_dataset(
     content, is never overwritten. parent is the package of options.preprocessing. With rebuild,
     its excluded records replace all exclusions, and its checks those of the input.
     """
+    start_phase("list")
     warnings: set[str] = set()
     sources = locate_sources(list_sources(inputs, warnings.add), engine)
     if engine.is_distributed:
@@ -113,6 +115,7 @@ def _run_stages(
     warnings: set[str],
     downloads: DownloadLog,
 ) -> PrepareResult:
+    start_phase("plan")
     warn, task_uploads = warnings.add, list[TaskUpload]()
     options = dataclasses.replace(options, format_version=FORMAT_VERSION)
     options, rules = (
@@ -163,6 +166,7 @@ def _run_stages(
         scanned = scan_input(
             runner, draft, options, parent, carried, scratch_directory, downloads, locator
         )
+        start_phase("account")
         _check_record_counts(scanned, options)
         read_plan, key_plan = scanned.plan.read_plan, scanned.plan.key_plan
         warnings.update(*(scan.result.warnings for scan in scanned.scans))
@@ -175,6 +179,7 @@ def _run_stages(
         else:
             account = account_exclusions(key_plan, read_plan, options, carried, evidence, warn)
             key_types = account.key_types
+        start_phase("fit")
         fitted = fit_preprocessing(runner, scanned, options, parent, account, warn)
         runner.delete_files([x.path for x in scanned.scans] + [x.path for x in scanned.totals])
 
@@ -185,6 +190,7 @@ def _run_stages(
             runner, scanned, fitted, part_plan, options, profile, warn
         )
 
+        start_phase("lineage")
         vocabulary_paths = [item.path for item in fitted.vocabularies]
         if store_directory:
             task_uploads.append(functools.partial(store_vocabulary_files, engine, vocabulary_paths))
@@ -206,7 +212,7 @@ def _run_stages(
                 erased_key_counts=account.erased_key_counts,
             )
         write_lineage(directory, replace(lineage, cell_hashes=hashes.summarize_cells()))
-        return PrepareResult(
+        result = PrepareResult(
             dataset_hash,
             manifest,
             tuple(sorted(warnings)),
@@ -217,6 +223,9 @@ def _run_stages(
             tuple(source.name for source in read_plan.sources),
             lineage.snapshots,
         )
+        start_phase("store")
+    start_phase("close")
+    return result
 
 
 def _reset_staging(root: Path) -> tuple[Path, Path]:

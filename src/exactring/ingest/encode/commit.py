@@ -12,6 +12,7 @@ from exactring.datasets.stored_distributions import (
     encode_distributions,
 )
 from exactring.datasets.stored_schema import SCHEMA_NAME, encode_schema
+from exactring.engines.phases import start_phase
 from exactring.engines.task_runner import TaskRunner
 from exactring.ingest.dataset_output import STAGED_DATASET_NAME
 from exactring.ingest.distributions.training_statistics import TrainingStatistics
@@ -49,7 +50,9 @@ def write_records(
         profile,
         scanned.plan.vocabularies is not None,
     )
+    start_phase("encode")
     completed = encode_scans(runner, scanned, plan, part_plan)
+    start_phase("join")
     parts = [item.result for item in completed]
     manifest = commit_parts(part_plan, (part.summary for part in parts))
     check_classes(manifest, fitted.seen_labels, options.label, warn)

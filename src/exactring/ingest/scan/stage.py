@@ -6,6 +6,7 @@ from contextlib import closing
 from pathlib import Path
 from typing import NamedTuple, TypeVar
 
+from exactring.engines.phases import start_phase
 from exactring.engines.task_runner import Completed, Task, TaskRunner
 from exactring.errors import InputError
 from exactring.ingest.dataset_output import is_io_error
@@ -62,9 +63,11 @@ def scan_input(
     locator: RecordLocator | None = None,
 ) -> ScannedInput:
     """Raises InputError with all problems of the rows. A revision repeats only what it affects."""
+    start_phase("exclusions")
     read_plan, key_plan = draft, plan_keys(draft, options, carried, scratch_directory)
     uncertain_names, scans = list[str](), list[Scan]()
     while True:
+        start_phase("scan")
         plan = ScanPlan(
             read_plan=read_plan,
             key_plan=key_plan,
@@ -78,6 +81,7 @@ def scan_input(
             runner.engine.share_file(Path(table.path))
         earlier_paths = {scan.path for scan in scans}
         scans = _run_scans(runner, plan, _group_splits(plan))
+        start_phase("resolve")
         for scan in scans:
             downloads.add_scan(scan.path.name, scan.result.downloads)
         for path in earlier_paths - {scan.path for scan in scans}:
@@ -94,6 +98,7 @@ def scan_input(
         check_options(key_plan)
         if problems := _list_problems(scans):
             raise _build_error(runner, plan, options, scans, problems)
+        start_phase("count")
         totals = sum_key_counts(runner, plan, scans, options.min_category_count)
         classes = (item for total in totals for item in total.result.classes)
         if not (uncertain_names := list_uncertain_names(read_plan, classes)):
