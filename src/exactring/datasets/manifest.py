@@ -36,12 +36,14 @@ OTHER_CATEGORY = 1  # a key that is not in the vocabulary
 RESERVED_CATEGORY_COUNT = 2
 TARGET_SCALE = 1 << 15  # an entry of a target matrix is a fraction times this
 MAX_TARGET_COUNT = 256
+SEGMENT_COUNT = 64  # of equal length, in the interval of a hazard
 
 ColumnKind = Literal["number", "date", "text"]
 KeyType = Literal["text", "integer", "day", "instant"]
 PercentMode = Literal["points", "fraction"]
 Level = Annotated[int, Meta(ge=-127, le=127)]
 Share = Annotated[float, Meta(ge=0, le=1)]
+KeepRate = Annotated[int, Meta(ge=0, le=TARGET_SCALE)]
 
 
 class ValueRules(Spec, frozen=True, kw_only=True):
@@ -91,11 +93,7 @@ class KeyColumn(Spec, frozen=True, kw_only=True):
 
 
 class Target(Spec, frozen=True, kw_only=True, omit_defaults=True):
-    """A column of the target matrix.
-
-    A hazard is 1 if column has event and the duration is in interval. It is masked unless the
-    record was at risk at the start of interval, and its outcome in interval is known.
-    """
+    """A column of the target matrix. datasets/hazards.py defines a hazard."""
 
     name: str
     kind: Literal["binary", "fraction", "hazard"]
@@ -105,8 +103,14 @@ class Target(Spec, frozen=True, kw_only=True, omit_defaults=True):
     duration_column: str | None = None
     event: str | None = None
     interval: tuple[float, float] | None = None  # above the previous horizon, up to its own
+    # The shares that are 0 and not masked: of the records censored in each segment of interval, and
+    # of those with a later hazard's event in interval.
+    censored_keep_rates: tuple[KeepRate, ...] = ()
+    competing_keep_rate: KeepRate = TARGET_SCALE
 
     def __post_init__(self) -> None:
+        if len(self.censored_keep_rates) not in (0, SEGMENT_COUNT):
+            raise ValueError(f"target {self.name!r} needs {SEGMENT_COUNT} censored_keep_rates")
         fields = self.duration_column, self.event, self.interval
         if any((field is None) == (self.kind == "hazard") for field in fields):
             raise ValueError(
@@ -147,6 +151,15 @@ class Preprocessing(Spec, frozen=True, kw_only=True):
 
     def index_numeric_columns(self) -> dict[str, int]:
         return {column.name: index for index, column in enumerate(self.numeric_columns)}
+
+    def get_target_kinds(self) -> dict[str, ColumnKind]:
+        """Return the columns from which the label or the targets are derived."""
+        kinds: dict[str, ColumnKind] = {self.label: "text"}
+        for target in self.targets or ():
+            kinds[target.column] = "number" if target.kind == "fraction" else "text"
+            if target.duration_column is not None:
+                kinds[target.duration_column] = "number"
+        return kinds
 
     def list_feature_names(self) -> list[str]:
         numeric_names = [column.name for column in self.numeric_columns]

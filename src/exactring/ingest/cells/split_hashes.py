@@ -56,16 +56,16 @@ class InputHashes(NamedTuple):
 def start_chunk_hasher(plan: ReadPlan, records: IncludedRecords) -> ChunkHasher:
     """Return a hasher of the used columns, to which the caller adds the features."""
     names = [name for name, kind in plan.feature_kinds.items() if kind != "text"]
-    names += filter(None, [plan.weight])
+    names += _list_number_targets(plan)
     return ChunkHasher(names, _list_used_names(plan), records.first_index, records.is_included)
 
 
 def finish_chunk_hasher(hasher: ChunkHasher, plan: ReadPlan, chunk: Chunk) -> CellTree:
     """Add the other used columns of chunk, which has the included rows."""
     names = _list_used_names(plan) - plan.feature_kinds.keys()
-    if plan.weight is not None and plan.weight in names:
-        hasher.add_values([plan.weight], parse_numbers(chunk.get_column(plan.weight, plan.rules)))
-        names.remove(plan.weight)
+    for name in names.intersection(_list_number_targets(plan)):
+        hasher.add_values([name], parse_numbers(chunk.get_column(name, plan.rules)))
+        names.remove(name)
     _add_columns(hasher, chunk, names, plan)
     return hasher.build_tree()
 
@@ -190,5 +190,9 @@ def _add_columns(hasher: ChunkHasher, chunk: Chunk, names: set[str], plan: ReadP
             hasher.add_cells(group, cells)
 
 
+def _list_number_targets(plan: ReadPlan) -> list[str]:
+    return sorted(x for x in plan.list_target_names() if plan.get_feature_kind(x) == "number")
+
+
 def _list_used_names(plan: ReadPlan) -> set[str]:
-    return {*plan.feature_kinds, *plan.roles.keys, *filter(None, (plan.label, plan.weight))}
+    return {*plan.feature_kinds, *plan.roles.keys, *plan.list_target_names()}

@@ -95,7 +95,7 @@ class DriftCheck:
         are_keys_renumbered: bool = False,
     ) -> None:
         preprocessing, self._profile = profile.preprocessing, profile
-        names = [preprocessing.label, *profile.names]
+        names = [*preprocessing.get_target_kinds(), *profile.names]
         if isinstance(allowed_names, str):
             raise InputError(f"allow_unknown = {allowed_names!r} must not be a single string")
         allowed_names = convert_to_builtin(allowed_names)
@@ -107,7 +107,8 @@ class DriftCheck:
             names if allowed_names is None else map(normalize_name, allowed_names)
         )
         labels = preprocessing.negative_labels
-        allows_labels = preprocessing.label in map(normalize_name, allowed_names or ())
+        self.allowed_label_names = set(map(normalize_name, allowed_names or ()))
+        allows_labels = preprocessing.label in self.allowed_label_names
         self.negative_labels = labels if isinstance(labels, tuple) and not allows_labels else None
         # Negative although they resemble a positive label. Format 1 did not store them.
         self.distinct_labels = (

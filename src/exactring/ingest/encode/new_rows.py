@@ -38,6 +38,7 @@ from exactring.ingest.sources.listing import Inputs, Source, Warn, list_sources
 from exactring.ingest.sources.request import ReadRequest, build_missing_column_error
 from exactring.ingest.training_profile import TrainingProfile
 from exactring.ingest.value_rules import build_value_rules
+from exactring.ingest.values.target_matrix import parse_targets
 from exactring.ingest.values.targets import parse_labels, parse_weights
 from exactring.job.arrays import Batch
 from exactring.numerics.sampling.excluded_records import ExcludedRecords
@@ -131,7 +132,7 @@ class InputEncoder:
         added = build_value_rules(options, keeps_thousands=self._schema.applies_mark_to_keys)
         names = [*stored.list_feature_names(), *map(normalize_name, copied_names)]
         for name, equals_sign, _ in (item.rpartition("=") for item in added.missing_values):
-            if equals_sign and name not in (*names, stored.label, stored.weight):
+            if equals_sign and name not in (*names, *stored.get_target_kinds(), stored.weight):
                 raise build_missing_column_error(
                     "--missing-value: the model", name, {x: x for x in names}
                 )
@@ -168,7 +169,8 @@ class ChunkEncoder:
         self._training_check = TrainingRowsCheck(model.profile, model._excluded)
         self._label = stored.label if options.with_labels else None
         self._weight = stored.weight if options.with_weights else None
-        targets = (name for name in (self._label, self._weight) if name is not None)
+        self._target_kinds = stored.get_target_kinds() if options.with_labels else {}
+        targets = [*self._target_kinds, *filter(None, [self._weight])]
         self.request = ReadRequest(
             required_columns=[*targets, *stored.list_feature_names(), *other_names],
             ignored_columns=None,
@@ -180,7 +182,8 @@ class ChunkEncoder:
 
     def plan_input(self, sources: Sequence[Source]) -> ReadPlan:
         schema, kinds = self._model._schema, (self._options.key_kinds or {}) | self._filter_kinds
-        return plan_input(sources, self.request, self._rules, schema, self._weight, kinds)
+        columns = self._weight, kinds, self._target_kinds
+        return plan_input(sources, self.request, self._rules, schema, *columns)
 
     def encode_chunk(self, chunk: Chunk) -> EncodedRows:
         """Thread-safe."""
@@ -222,7 +225,10 @@ class ChunkEncoder:
         features = model._check_categories(features, chunk, rules, self.request)
         batch = model._encoder.replace_check(check).encode_features(features)
         self._training_check.add_rows(chunk.first_index, batch)
-        if self._label is not None:
+        if self._label is not None and (targets := model._preprocessing.targets):
+            matrix = parse_targets(chunk, rules, targets, check.allowed_label_names)
+            batch = batch._replace(labels=matrix)
+        elif self._label is not None:
             batch.labels[:], _ = parse_labels(
                 chunk.get_column(self._label, rules),
                 model._preprocessing.positive_labels,

@@ -48,6 +48,7 @@ def plan_input(
     stored: StoredSchema,
     weight: str | None,
     key_kinds: dict[str, ColumnKind] | None = None,
+    target_kinds: dict[str, ColumnKind] | None = None,
 ) -> ReadPlan:
     """key_kinds has the other columns whose cells the caller parses."""
     return ReadPlan(
@@ -57,6 +58,7 @@ def plan_input(
         stored=_fix_text_marks(stored),
         label=request.label,
         weight=weight,
+        target_kinds=target_kinds or {},
         roles=ColumnRoles(has_stored_features=True),
         required_columns=tuple(request.required_columns),
         feature_kinds=stored.feature_kinds,

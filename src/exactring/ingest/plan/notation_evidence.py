@@ -119,7 +119,7 @@ def gather_notation_evidence(plan: ReadPlan, chunk: Chunk) -> NotationEvidence:
 
 
 def list_evidence_names(plan: ReadPlan) -> set[str]:
-    return {*plan.feature_kinds, *plan.key_kinds, *filter(None, [plan.label, plan.weight])}
+    return {*plan.feature_kinds, *plan.key_kinds, *plan.list_target_names()}
 
 
 def _iterate_stacks(plan: ReadPlan, chunk: Chunk) -> Iterator[tuple[_Questions, _Stack]]:

@@ -77,8 +77,9 @@ class ReadPlan(Struct, frozen=True, kw_only=True):
     dialect: Dialect
     rules: ValueRules
     stored: StoredSchema  # that of the training files, if the rows are for an existing model
-    label: str | None
+    label: str | None  # the column of the first target
     weight: str | None
+    target_kinds: dict[str, ColumnKind] = field(default_factory=dict)  # may omit a binary label
     roles: ColumnRoles
     # The fields of ReadRequest
     required_columns: tuple[str, ...]
@@ -119,7 +120,12 @@ class ReadPlan(Struct, frozen=True, kw_only=True):
         return {normalize_name(name): x for name, x in self.dialect.column_decimal_marks.items()}
 
     def get_feature_kind(self, name: str) -> ColumnKind | None:
-        return "number" if name == self.weight else self.feature_kinds.get(name)
+        is_number = name == self.weight or self.target_kinds.get(name) == "number"
+        return "number" if is_number else self.feature_kinds.get(name)
+
+    def list_target_names(self) -> set[str]:
+        """Return the columns of the targets and of the weight."""
+        return {*self.target_kinds, *filter(None, [self.label, self.weight])}
 
     def build_request(self, warn: Warn = lambda _: None) -> ReadRequest:
         return ReadRequest(

@@ -24,7 +24,7 @@ def build_roles(options: PrepareOptions, compared_columns: Sequence[str]) -> Col
 def list_inferred_names(plan: ReadPlan, first: SourceLayout) -> frozenset[str]:
     """Return the columns without a role. A row index that an exclusion compares is no feature."""
     roles = plan.roles
-    names = first.read_names - first.index_names - {plan.label, plan.weight}
+    names = first.read_names - first.index_names - plan.list_target_names()
     names -= roles.categorical | roles.numeric | roles.keys | (plan.ignored_columns or frozenset())
     return frozenset() if roles.has_stored_features else names
 

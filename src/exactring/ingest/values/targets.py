@@ -27,11 +27,13 @@ def parse_labels(
     positive_labels: Sequence[str],
     negative_labels: Sequence[str] | None = None,
     distinct_labels: Sequence[str] | None = (),
+    masks_missing: bool = False,
 ) -> tuple[Bytes, list[str]]:
     """Return the label of each row, and the texts that occur.
 
     negative_labels are those of the training data; None takes every other text as negative.
     Another spelling of a positive label is refused unless distinct_labels has it, or is None.
+    With masks_missing, a missing value has the label 2.
     """
     encoded_texts, codes = encode_texts(column)
     texts = encoded_texts.to_pylist()
@@ -49,7 +51,7 @@ def parse_labels(
                 classes[index] = _RESPELLED
     labels: Bytes = np.array(classes, np.uint8)[codes]
     if max(classes, default=0) > 1:
-        _refuse_labels(column, labels, positive_labels)
+        _refuse_labels(column, labels, positive_labels, masks_missing)
     return labels, texts
 
 
@@ -68,9 +70,12 @@ def _has_only_fixed_point_labels(column: Column) -> bool:
     return has_text_type(cells) and bool(match_pattern(cells, r"^\s*[01]\.000\s*$").all())
 
 
-def _refuse_labels(column: Column, labels: Bytes, positive_labels: Sequence[str]) -> None:
+def _refuse_labels(
+    column: Column, labels: Bytes, positive_labels: Sequence[str], masks_missing: bool
+) -> None:
     if has_text_type(column.cells):  # an exclusion of these rows would remove a whole class
-        classes = pa.array({"-", *positive_labels} & {*DEFAULT_MISSING_VALUES}, column.cells.type)
+        texts = {*positive_labels, "" if masks_missing and "+" not in positive_labels else "-"}
+        classes = pa.array(texts & {*DEFAULT_MISSING_VALUES}, column.cells.type)
         is_class = convert_to_mask(pc.is_in(pc.utf8_trim(column.cells, SPACES), classes))
         column.refuse_rows(
             is_class & (labels == _MISSING),
@@ -79,7 +84,7 @@ def _refuse_labels(column: Column, labels: Bytes, positive_labels: Sequence[str]
             "rows out",
         )
     column.refuse_rows(
-        labels == _MISSING,
+        (labels == _MISSING) & (not masks_missing),
         "but every record needs a label; pass --exclude-value COLUMN= to leave such rows out. "
         f"{_NOT_A_RECORD}",
         "label",
