@@ -12,7 +12,8 @@ from pathlib import Path
 import pytest
 
 from exactring.cli.main import app
-from tests.support.commands import run_command, run_json_command
+from exactring.system.version import VERSION
+from tests.support.commands import run_json_command
 from tests.support.guides import run_both_guides, run_guide
 
 ROOT = Path(__file__).parents[2]
@@ -29,14 +30,6 @@ def test_every_command_is_documented():
         r"^\| `([a-z-]+)[ `]", (ROOT / "docs/reference/commands.md").read_text(), re.M
     )
     assert {command.name for command in app.registered_commands} <= set(documented)
-
-
-def test_version_is_that_of_the_installed_package(tmp_path, monkeypatch):
-    metadata_directory = tmp_path / "exactring-7.8.9.dist-info"
-    metadata_directory.mkdir()
-    (metadata_directory / "METADATA").write_text("Name: exactring\nVersion: 7.8.9\n")
-    monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=os.pathsep)
-    assert run_command("--version").stdout == "exactring 7.8.9\n"
 
 
 @pytest.mark.slow
@@ -61,7 +54,8 @@ def test_wheel_runs_both_guides_with_only_its_declared_dependencies(tmp_path, re
         "lowest": [item.replace(">=", "==") for item in project["dependencies"]],
     }
     run("venv/bin/pip", "install", *requirements[releases], wheel)
-    assert run("venv/bin/exactring", "--version") == f"exactring {project['version']}\n"
+    assert run("venv/bin/exactring", "--version") == f"exactring {VERSION}\n"
+    assert wheel.name.startswith(f"exactring-{VERSION}-")
     lender, auditor = run_both_guides(tmp_path / "wheel", tmp_path / "venv/bin")
     assert "steps replayed" in (auditor / "report.html").read_text()
     (reference := tmp_path / "checkout").mkdir()

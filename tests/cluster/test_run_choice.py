@@ -17,6 +17,7 @@ from exactring.job.layout import Layout
 from exactring.job.spec import Exclusion
 from exactring.storage.commit_record import DeletedRun, LostHead, MachineId
 from exactring.storage.directories import run_deletion, run_switch, stored_runs
+from exactring.system.version import VERSION
 from tests.support.jobs import build_job
 from tests.support.ledgers import build_ledger
 from tests.support.records import build_history
@@ -47,6 +48,7 @@ class Cluster:
 
     def connect_machine(self, name):
         hello = protocol.Hello(
+            version=VERSION,
             machine=MachineId(name, Replica(self.directory / name).open_for_writing()),
             worker_index=0,
             machine_worker_count=1,

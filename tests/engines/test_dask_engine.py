@@ -17,6 +17,7 @@ from exactring.errors import InputError
 from exactring.ingest.dataset_output import is_io_error
 from exactring.ingest.sources.arrow_reader import read_parquet_schema
 from exactring.ingest.sources.listing import Source
+from exactring.system.version import VERSION
 from tests.support.dask_clusters import DaskCluster, kill_worker, signal_first_worker
 from tests.support.ports import find_free_ports
 
@@ -87,6 +88,7 @@ def test_worker_of_another_release_is_refused_whenever_it_joins(tmp_path):
     ignore = shutil.ignore_patterns("__pycache__")
     copy = shutil.copytree(Path(exactring.__file__).parent, tmp_path / "a/exactring", ignore=ignore)
     (copy / "engines" / "dask_worker.py").unlink()
+    (copy / "system" / "version.py").write_text('VERSION = "7.8.9"')
     with DaskCluster(tmp_path, 1) as cluster:
         with open_engine(cluster.address, None) as engine:
             cluster.add_workers(1, PYTHONPATH=str(copy.parent))
@@ -94,7 +96,7 @@ def test_worker_of_another_release_is_refused_whenever_it_joins(tmp_path):
             with pytest.raises(InputError, match="install the same release"):
                 list(engine.map_tasks(abs, [(1,)]))
         with (
-            pytest.raises(InputError, match="source hash"),
+            pytest.raises(InputError, match=f"7.8.9 with source hash .* {VERSION} with"),
             open_engine(cluster.address, None) as x,
         ):
             list(x.map_tasks(abs, [(1,)]))

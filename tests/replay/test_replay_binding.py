@@ -19,6 +19,7 @@ from exactring.replay.intervals.messages import REPORT_PATH, MachineReport
 from exactring.replay.result import RESULT_NAME, read_replay_result
 from exactring.saved_state.bundle import Bundle
 from exactring.storage.commit_record import MachineId
+from exactring.system.version import VERSION
 from tests.support.audit.signatures import create_key_pair
 from tests.support.bundles import (
     edit_summary,
@@ -191,7 +192,7 @@ def test_a_warm_start_without_step_0_does_not_verify(warm_bundle, tmp_path):
         verify_bundle(bundle)
 
 
-def test_a_report_of_another_protocol_version_is_refused(bundle, tmp_path):
+def test_a_report_of_another_version_is_refused(bundle, tmp_path):
     (port,) = find_free_ports(1)
     options = "--run-dir", tmp_path / "replay", "--listen", f"127.0.0.1:{port}"
     report = MachineReport(
@@ -199,8 +200,13 @@ def test_a_report_of_another_protocol_version_is_refused(bundle, tmp_path):
     )
     with start_command("coordinator", bundle, *options, "--parallel-intervals", 2):
         wait_for_status(url := f"http://127.0.0.1:{port}", lambda _: True)
-        with pytest.raises(InputError, match="protocol version"):
-            IntervalClient(url)._request(url, "POST", REPORT_PATH, msgspec.msgpack.encode(report))
+        for version, message in (
+            ("0.1.0", f"0.1.0, but .* {VERSION}"),
+            (VERSION, "protocol version"),
+        ):
+            body = msgspec.msgpack.encode(msgspec.structs.replace(report, version=version))
+            with pytest.raises(InputError, match=message):
+                IntervalClient(url)._request(url, "POST", REPORT_PATH, body)
 
 
 def test_the_directory_of_a_follower_is_not_called_a_mismatch(bundle, tmp_path):

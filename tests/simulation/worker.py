@@ -14,6 +14,7 @@ from exactring.cluster.worker.leader.reporter import Reporter
 from exactring.cluster.worker.leader.stall_reports import is_stall_reporter
 from exactring.job.hashes import hash_job
 from exactring.storage.commit_record import Failure, MachineId
+from exactring.system.version import VERSION
 from tests.simulation.clock import Pipe
 from tests.simulation.handover import SupervisedProcess
 
@@ -99,6 +100,7 @@ class Worker(SupervisedProcess):
             self._connection = Connection(self._world, self, self.clock.random.choice(leaders))
             self._heard_at_s, self._relayed_start = self.clock.now_s, None
             hello = protocol.Hello(
+                version=VERSION,
                 machine=MachineId(self.host, self.disk.disk_id),
                 zone=self._world.zones[self.host],
                 is_preemptible=self.host in self._world.preemptible_names,

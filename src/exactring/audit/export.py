@@ -47,7 +47,7 @@ from exactring.saved_state.sources import (
 from exactring.storage.commit_record import EMPTY_HASH, CheckpointId, History
 from exactring.storage.ledger.entry import encode_entries
 from exactring.system.files import create_directory, hash_file, replace_durably, write_durably
-from exactring.system.version import read_version
+from exactring.system.version import VERSION
 
 _RECORDED_PACKAGES = ("llvmlite", "msgspec", "numba", "numpy", "pyarrow")
 
@@ -216,7 +216,7 @@ def _collect_versions() -> dict[str, str]:
     package = Path(exactring.__file__).parent
     sources = {str(path.relative_to(package)): hash_file(path) for path in package.rglob("*.py")}
     return {
-        "exactring": read_version(),
+        "exactring": VERSION,
         "exactring_source_hash": hash_json(sources),
         "python": platform.python_version(),
         "platform": f"{platform.system()} {platform.machine()}",

@@ -39,9 +39,9 @@ app = typer.Typer(
 
 def _print_version(is_requested: bool) -> None:
     if is_requested:
-        from exactring.system.version import read_version
+        from exactring.system.version import VERSION
 
-        print(f"exactring {read_version()}")
+        print(f"exactring {VERSION}")
         raise typer.Exit
 
 

@@ -22,6 +22,7 @@ from exactring.storage.commit_record import (
 from exactring.storage.directories.machine_record import Peer as Peer
 from exactring.storage.directories.run_descriptions import MachineRuns
 from exactring.storage.ledger.entry import LedgerEntry
+from exactring.system.version import UNREPORTED_VERSION
 
 PROTOCOL_VERSION = 6  # it covers the ring's frames too
 WORKER_PATH = "/v1/worker"
@@ -153,6 +154,7 @@ class Refusal(Message, frozen=True):
     """The worker exits with code 2."""
 
     message: str
+    version: str = UNREPORTED_VERSION  # of the coordinator
 
 
 class ReplaceHistory(Message, frozen=True):
@@ -420,6 +422,7 @@ class RunningGeneration(Struct, frozen=True):
 
 class Hello(Message, frozen=True, kw_only=True):
     protocol_version: int = PROTOCOL_VERSION
+    version: str = UNREPORTED_VERSION
     machine: MachineId
     directory_id: str = ""  # unlike the disk id, it differs for a copy of the data directory
     zone: str | None = None

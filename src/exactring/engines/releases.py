@@ -13,7 +13,6 @@ def build_checked_call(module_name: str) -> Callable[..., Any]:
 
     def describe_release() -> str:
         import hashlib
-        import importlib.metadata
         import importlib.util
         import pathlib
 
@@ -24,7 +23,10 @@ def build_checked_call(module_name: str) -> Callable[..., Any]:
             digest = hashlib.sha256()
             for path in sorted(pathlib.Path(str(spec.origin)).parent.rglob("*.py")):
                 digest.update(path.read_bytes())
-            version = importlib.metadata.version("exactring")
+            try:
+                version = importlib.import_module("exactring.system.version").VERSION
+            except (ImportError, AttributeError):
+                version = "0.1.0"  # UNREPORTED_VERSION
             attributes["_release"] = (
                 f"exactring {version} with source hash {digest.hexdigest():.12}"
             )

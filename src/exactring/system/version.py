@@ -1,10 +1,14 @@
-"""The version of the installed package."""
+"""The version of this release. The build reads it from here."""
 
-import importlib.metadata
+VERSION = "0.2.0"
+UNREPORTED_VERSION = "0.1.0"  # of every earlier release; their messages have no version
 
 
-def read_version() -> str:
-    try:
-        return importlib.metadata.version("exactring")
-    except importlib.metadata.PackageNotFoundError:
-        return "not installed"
+def find_version_problem(role: str, version: str, own_role: str) -> str | None:
+    """Return why a process of role and version cannot join the cluster of this process."""
+    if version == VERSION:
+        return None
+    return (
+        f"the {role} has exactring {version}, but the {own_role} has exactring {VERSION}; install "
+        "the same release on all machines"
+    )

@@ -2,8 +2,10 @@
 
 from exactring.cluster import protocol
 from exactring.storage.commit_record import MachineId
+from exactring.system.version import VERSION
 
 HELLO = protocol.Hello(
+    version=VERSION,
     machine=MachineId("a", "disk"),
     worker_index=0,
     machine_worker_count=1,

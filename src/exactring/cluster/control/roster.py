@@ -26,6 +26,7 @@ from exactring.cluster.protocol import (
 )
 from exactring.storage.commit_record import Blame, MachineId
 from exactring.storage.ledger.entry import LedgerEntry, find_broken_link
+from exactring.system.version import VERSION, find_version_problem
 
 STALL_LIMIT = 3  # failure timeouts
 NAME_CONFLICT_IN_TIMEOUTS = 1  # several times the longest delay between a worker's attempts
@@ -437,7 +438,7 @@ class Roster:
         context = self._context
         if context.run.options.retire_after_s and machine_id.disk_id in context.retired_disk_ids:
             return protocol.ReplaceHistory()
-        return protocol.Refusal(message)
+        return protocol.Refusal(message, VERSION)
 
     def _is_following(self, machine: Machine) -> bool:
         return bool(machine.workers) and not machine.is_detached and self.has_promised(machine)
@@ -456,6 +457,8 @@ class Roster:
         return machine.choose_worker().heard_at_s < claimed_at_s + context.timeout_s
 
     def _find_admission_problem(self, hello: Hello) -> str | None:
+        if problem := find_version_problem("worker", hello.version, "coordinator"):
+            return problem
         if hello.protocol_version != protocol.PROTOCOL_VERSION:
             return (
                 f"the worker speaks protocol {hello.protocol_version}, "

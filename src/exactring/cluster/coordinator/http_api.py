@@ -32,6 +32,7 @@ from exactring.cluster.store.backend import StoreError
 from exactring.storage.commit_record import History
 from exactring.storage.ledger.entry import encode_entries
 from exactring.system.decoding import DECODE_ERRORS
+from exactring.system.version import VERSION
 
 JSON_LINES_TYPE = "application/x-ndjson"
 ENTRIES_PER_WRITE = 500  # about 5 ms of encoding, after which heartbeats get their turn
@@ -178,7 +179,7 @@ async def get_health(_: web.Request) -> web.Response:
 async def _get_revision(_: web.Request, driver: LeaderDriver) -> web.Response:
     if (history := driver.leader.published) is None:
         raise _build_unknown_head_error(driver.leader)
-    return _respond_with_json(Revision(history.record, history.job))
+    return _respond_with_json(Revision(history.record, history.job, VERSION))
 
 
 async def _get_ledger(request: web.Request, driver: LeaderDriver) -> web.StreamResponse:

@@ -23,6 +23,7 @@ from exactring.storage.commit_record import CommitRecord, hash_content
 from exactring.storage.directories.history import HistoryStore
 from exactring.system.decoding import DECODE_ERRORS
 from exactring.system.files import write_durably
+from exactring.system.version import UNREPORTED_VERSION, find_version_problem
 
 REVISION_PATH = "/v1/revision"
 FOLLOWED_JOB_FILE = "followed-job.json"
@@ -34,6 +35,7 @@ class Revision(msgspec.Struct, frozen=True):
 
     record: CommitRecord
     job: Job
+    version: str = UNREPORTED_VERSION  # of the leader
 
 
 def find_directory_problem(settings: CoordinatorSettings) -> Status | None:
@@ -112,6 +114,9 @@ class JobGuard:
         try:
             revision = msgspec.json.decode(content, type=Revision)
         except DECODE_ERRORS:  # the leader has published nothing, or does not answer
+            return
+        if problem := find_version_problem("leader", revision.version, "standby"):
+            self._problem = problem
             return
         record = revision.record
         if self._job_hash not in record.job_hashes and (

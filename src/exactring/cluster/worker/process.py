@@ -48,6 +48,7 @@ from exactring.storage.directories.stored_runs import store_new_run_summary, sto
 from exactring.system import failpoints
 from exactring.system.allocator import configure_allocator
 from exactring.system.locks import compute_directory_id
+from exactring.system.version import VERSION, find_version_problem
 
 BLOCKED_RESTART_TIMEOUT_FACTOR = 60  # failure timeouts; only a new process ends a deadlock
 LISTING_CHECK_INTERVAL = 0.4  # failure timeouts
@@ -187,6 +188,7 @@ class _WorkerProcess:
     def _create_hello(self) -> protocol.Hello:
         settings, generation = self._resources.settings, self._training.generation
         return protocol.Hello(
+            version=VERSION,
             machine=self._machine,
             directory_id=self._directory_id,
             zone=settings.zone,
@@ -299,8 +301,8 @@ class _WorkerProcess:
                 self._departure.confirm_copies(message, send)
             case protocol.Release():
                 self._departure.receive_release(message)
-            case protocol.Refusal(refusal):
-                self._refusal = refusal
+            case protocol.Refusal(refusal, version):
+                self._refusal = find_version_problem("coordinator", version, "worker") or refusal
                 self._exit_requested.set()
             case protocol.ReplaceHistory():
                 self._history_thread.submit(lambda: restart_without_history(resources))

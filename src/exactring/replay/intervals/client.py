@@ -7,13 +7,14 @@ from exactring.cluster.client import Body, CoordinatorClient, UnavailableError
 from exactring.cluster.protocol import PROTOCOL_VERSION
 from exactring.replay.intervals import messages
 from exactring.system.decoding import DECODE_ERRORS
+from exactring.system.version import VERSION
 
 
 class IntervalClient(CoordinatorClient):
     """A client of one URL. Its methods raise UnavailableError at once, and do not retry."""
 
     def send_report(self, report: messages.MachineReport) -> messages.Reply:
-        report = replace(report, protocol_version=PROTOCOL_VERSION)
+        report = replace(report, protocol_version=PROTOCOL_VERSION, version=VERSION)
         return self._post_message(messages.REPORT_PATH, report, messages.Reply)
 
     def send_peer_report(self, report: messages.PeerReport) -> messages.PeerReply:

@@ -12,6 +12,7 @@ from exactring.cluster.protocol import Peer, Peers
 from exactring.job.spec import Job
 from exactring.storage.commit_record import CheckpointId, Hash, MachineId, Natural
 from exactring.storage.ledger.entry import LedgerEntry
+from exactring.system.version import UNREPORTED_VERSION
 
 REPORT_PATH = "/v1/intervals/report"
 INPUT_PATH = "/v1/intervals/input"
@@ -59,6 +60,7 @@ class MachineReport(Struct, frozen=True, kw_only=True):
     tasks: list[TaskReport]
     input_error: str | None = None  # with which the machine exits after this report
     protocol_version: int | None = None  # set by IntervalClient; earlier releases send none
+    version: str = UNREPORTED_VERSION  # likewise
 
 
 class Assignment(Struct, frozen=True):

@@ -46,6 +46,7 @@ from exactring.storage.checkpoints.store import CheckpointStore
 from exactring.storage.directories.history import HistoryStore
 from exactring.storage.ledger.entry import encode_entries
 from exactring.system.decoding import DECODE_ERRORS
+from exactring.system.version import find_version_problem
 from exactring.transport.sockets import LISTEN_BACKLOG
 
 TICK_INTERVAL_S = 0.02
@@ -184,6 +185,8 @@ class _Server:
 
     async def _post_report(self, request: web.Request) -> web.Response:
         report = await _decode_body(request, messages.MachineReport)
+        if problem := find_version_problem("worker", report.version, "coordinator"):
+            raise web.HTTPBadRequest(text=problem)
         if report.protocol_version != PROTOCOL_VERSION:
             raise web.HTTPBadRequest(
                 text=f"the worker has protocol version {report.protocol_version or 'below 5'}, "
