@@ -31,8 +31,8 @@ reason = "a week with wrong balances"
 """
 
 
-def run_stage(name: str, *arguments: object) -> dict[str, Any]:
-    """Run exactring until it exits by itself, print its costs and return its JSON output."""
+def run_stage(directory: Path, name: str, *arguments: object) -> dict[str, Any]:
+    """Run exactring until it exits by itself, print its costs, and store its JSON output."""
     start_s, processor_s, peak_kib, exit_code = time.monotonic(), 0.0, 0, -1
     while exit_code < 0:
         command = [*EXACTRING, *map(str, arguments), "--json"]
@@ -49,6 +49,7 @@ def run_stage(name: str, *arguments: object) -> dict[str, Any]:
     )
     if exit_code:
         raise SystemExit(f"{name} exited with {exit_code}: {output.decode()}")
+    (directory / f"{name}.json").write_bytes(output)
     result = json.loads(output)
     for phase in result.get("phases", ()):
         print(f"  {phase['name']:12} {phase['wall_s']:7.1f} s; {phase['processor_s']:7.1f} s here")
@@ -86,15 +87,26 @@ def list_coordinator_options(options: argparse.Namespace, run_name: str) -> list
 def run_week(options: argparse.Namespace) -> dict[str, Any]:
     dataset, job_path = f"{options.output}/dataset", options.directory / "job.toml"
     prepared = run_stage(
+        options.directory,
         "prepare",
         *("prepare", options.table, "--label", "default", "--key", "loan_id", "--key", "opened"),
         *("--exclude-file", f"loan_id={options.erasures}", "--scheduler", options.scheduler),
         *("--output", dataset),
     )
     job_path.unlink(missing_ok=True)
-    run_stage("init", "init", dataset, "--target-workers", options.cores, "--output", job_path)
+    run_stage(
+        options.directory,
+        "init",
+        "init",
+        dataset,
+        "--target-workers",
+        options.cores,
+        "--output",
+        job_path,
+    )
     edit_job(job_path, round(SAMPLES_PER_RECORD * prepared["record_count"]), options.set)
     return run_stage(
+        options.directory,
         "train",
         *("coordinator", job_path, *list_coordinator_options(options, "run")),
         *("--output", f"{options.output}/bundle", "--signing-key", options.key),
@@ -103,11 +115,13 @@ def run_week(options: argparse.Namespace) -> dict[str, Any]:
 
 def run_audit(options: argparse.Namespace) -> dict[str, Any]:
     bundle, dataset = f"{options.output}/bundle", f"{options.output}/rebuilt"
-    run_stage("verify", "verify", bundle, "--public-key", options.key)
+    run_stage(options.directory, "verify", "verify", bundle, "--public-key", options.key)
     rebuild_options = "--scheduler", options.scheduler, "--output", dataset
-    run_stage("rebuild", "rebuild", bundle, options.table, *rebuild_options)
+    run_stage(options.directory, "rebuild", "rebuild", bundle, options.table, *rebuild_options)
     replay_options = list_coordinator_options(options, "replay")
-    return run_stage("replay", "coordinator", bundle, "--data", dataset, *replay_options)
+    return run_stage(
+        options.directory, "replay", "coordinator", bundle, "--data", dataset, *replay_options
+    )
 
 
 def main() -> None:
