@@ -14,7 +14,6 @@ import os
 import re
 import subprocess
 import time
-import tomllib
 from pathlib import Path
 from typing import Any
 
@@ -22,6 +21,20 @@ from benchmarks.observation import EXACTRING
 from benchmarks.workloads import EMBEDDING_SIZE, WORKLOADS
 
 SAMPLES_PER_RECORD = 1.3
+# `init` writes a smaller model, with other rates. See docs/reference/model-quality.md.
+WEEKLY_SETTINGS = {
+    "global_batch_size": 2_097_152,
+    "hidden_sizes": list(WORKLOADS["weekly"].hidden_sizes),
+    "embedding_size": EMBEDDING_SIZE,
+    "algorithm": '"muon"',
+    "forward_sampling": "true",
+    "learning_rate": 0.001,
+    "input_learning_rate": 0.016,
+    "hidden_learning_rate": 0.008,
+    "level_learning_rate": 0.016,
+    "embedding_learning_rate": 0.019,
+    "weight_decay": 0.125,
+}
 EXCLUDED_WEEK = """
 [[data.exclusions]]
 column = "opened"
@@ -61,12 +74,8 @@ def run_stage(directory: Path, name: str, *arguments: object) -> dict[str, Any]:
 def edit_job(path: Path, sample_count: int, assignments: list[str]) -> None:
     """Give the job of `init` the weekly model, sample_count samples and an exclusion range."""
     text = path.read_text()
-    values = {
-        "hidden_sizes": list(WORKLOADS["weekly"].hidden_sizes),
-        "embedding_size": EMBEDDING_SIZE,
-        **dict(assignment.split("=", 1) for assignment in assignments),
-    }
-    batch_size = int(values.get("global_batch_size", tomllib.loads(text)["global_batch_size"]))
+    values = WEEKLY_SETTINGS | dict(assignment.split("=", 1) for assignment in assignments)
+    batch_size = int(values["global_batch_size"])
     values.setdefault("steps", -(-sample_count // batch_size))
     values.setdefault("warmup_steps", int(values["steps"]) // 10)
     for key, value in values.items():  # the first match precedes a key of the pilot
