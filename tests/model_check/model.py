@@ -287,15 +287,15 @@ class Model:
         for indices, knowledge, head, lowest_epoch in quorums:
             # With an intact store, a leader may have lost its lease since it read the store.
             options = [(state.leaders, False)] if is_intact else []
-            if self._configuration.preemptible_count:
-                # That leader's predecessor could publish again, with a lower epoch. Safety holds
-                # even so, but availability relies on the epoch in the store, which prevents it.
-                options = []
             if knowledge in current:
                 options.append((deposed, True))
             # The larger epoch stands for earlier leaders that ended before they had a quorum.
             epochs = lowest_epoch, lowest_epoch + 1
             for (others, has_lease), epoch in itertools.product(options, epochs):
+                # Safety must hold without the store's fence, but availability relies on it.
+                is_fenced = self._configuration.preemptible_count > 0
+                if is_fenced and _misses_earlier_publication(state, knowledge, epoch):
+                    continue
                 promise = epoch, len(others)
                 own_head = head._replace(run_id=len(others)) if head.run_id is None else head
                 leader = Leader(promise, 0, own_head, has_published=False, has_lease=has_lease)
@@ -476,6 +476,12 @@ def _accepts_record(stored, promise, record):
     state = protocol.MachineState(promised_epoch=epoch, promised_leader_id=leader_id, record=stored)
     commit = protocol.Commit(record, leader_id, JOB, [])
     return acceptance.accepts_commit(state, commit, record.entries)
+
+
+def _misses_earlier_publication(state, knowledge, epoch):
+    """A leader reads the store under its lease, so only a higher epoch can publish after that."""
+    unknown = state.publications[state.publications.index(knowledge.record) + 1 :]
+    return any(record.epoch <= epoch for record in unknown)
 
 
 def _can_promise(disk, leader):

@@ -193,3 +193,10 @@ def test_preemptible_machines_must_not_vote_again_beside_two_stable_ones(monkeyp
     monkeypatch.setattr(stable_voters, "MIN_STABLE_COUNT", 3)
     with pytest.raises(InvariantError, match="no quorum outlives the preemptible machines"):
         search_states(SMALL_CONFIGURATIONS["preemptible"])
+
+
+@pytest.mark.slow
+def test_preemptible_machines_are_needed_if_a_leader_misses_an_earlier_publication(monkeypatch):
+    monkeypatch.setattr(model, "_misses_earlier_publication", lambda *_: False)
+    with pytest.raises(InvariantError, match="no quorum outlives the preemptible machines"):
+        search_states(LARGE_CONFIGURATIONS["preemptible_and_election"])
