@@ -41,6 +41,7 @@ def test_loss_of_one_of_three_zones_recomputes_no_saved_step(machine_count, is_l
     start_step = get_start_step(world)  # before the generation with the rebuilt replicas
     run_for(world, 1.1)
     assert world.published.record.step > start_step >= saved_step
+    assert get_start_step(world) >= saved_step
 
 
 def list_zone_machines(world, zone):

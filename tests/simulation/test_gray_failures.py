@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from exactring.cluster.control import events
 from exactring.cluster.protocol import Heartbeat
+from tests.simulation.clock import Clock
 from tests.simulation.disk import Disk
 from tests.simulation.scaling import (
     count_events,
@@ -22,6 +23,7 @@ from tests.support.simulation.gray_failures import (
     list_quarantined,
     report_usage,
 )
+from tests.support.simulation.large_clusters import get_leader
 
 
 @pytest.mark.parametrize(
@@ -65,16 +67,34 @@ def test_machine_that_does_not_slow_the_job_is_kept(one_fields, other_fields):
     assert world.final_status.saved_step == STEP_COUNT
 
 
+def run_until_window_starts(world):
+    health, start_s = get_leader(world)._state.recovery.health, world.clock.now_s
+
+    def has_new_window():
+        return health._stragglers and health._stragglers[1]._window_started_at_s > start_s
+
+    world.clock.run_until(start_s + 1, has_new_window)
+    assert has_new_window()
+
+
+@pytest.mark.parametrize("seed", range(30))
 @pytest.mark.parametrize(("worst_share", "evicted_count"), [(0.3, 0), (0.6, 2)])
-def test_machines_with_stolen_time_are_evicted_together_or_not_at_all(worst_share, evicted_count):
-    world, _ = create_training_world(64)
+def test_machines_with_stolen_time_are_evicted_together_or_not_at_all(
+    monkeypatch, worst_share, evicted_count, seed
+):
+    with monkeypatch.context() as patch:  # a late joiner's change would raise the tolerance
+        patch.setattr(Clock, "draw_delay_s", lambda clock: clock.random.uniform(0, 0.004))
+        world, _ = create_training_world(64, seed=seed)
+    assert get_status(world).machine_count == 64
+    run_until_window_starts(world)
+    run_for(world, 0.11)  # the third window of 0.6 s then ends within 1.7 s
     shares = [worst_share, worst_share, 0.27, 0.24, 0.22, 0.19, 0.19]
     by_name = dict(zip(sorted(world.workers), shares, strict=False))
     world.create_heartbeat = lambda name: Heartbeat(
         0.0, usage=replace(WAITING, suspended_s=by_name.get(name, 0.0))
     )
-    run_for(world, 2.4)  # three whole windows of 0.6 s, wherever the first one starts
-    assert len(list_quarantined(world)) >= evicted_count
+    run_for(world, 1.7 if evicted_count else 2.4)
+    assert list_quarantined(world) == set(sorted(world.workers)[:evicted_count])
     assert count_events(world, "generation_ended") == min(1, evicted_count)
 
 
