@@ -9,6 +9,7 @@ from msgspec.structs import force_setattr, replace
 
 from exactring.cluster import protocol
 from exactring.cluster.control import events
+from exactring.cluster.control.commit.discovery import Discovery
 from exactring.cluster.control.commit.publisher import Publisher
 from exactring.cluster.control.leader import Leader
 from exactring.cluster.control.roster import Roster
@@ -106,6 +107,22 @@ def test_manifest_that_the_coordinator_lacks_comes_from_a_machine(world):
     run_until_step(world, 90)
     assert world.disks[name].manifests[key] == expected
     assert count_events(world, "archive_lost") == 0
+
+
+def test_new_leader_drops_a_damaged_manifest_of_the_history_that_it_loads(world, monkeypatch):
+    key = world.published.record.archives[0].manifest_hash
+    expected, receive_history = world.published.manifests[key], Discovery.receive_history
+
+    def receive_damaged_history(discovery, worker, reply):
+        reply.manifests[key] = expected[::-1]
+        receive_history(discovery, worker, reply)
+
+    monkeypatch.setattr(Discovery, "receive_history", receive_damaged_history)
+    world.mirrors.clear()
+    restart_coordinator(world)
+    run_until_step(world, 60)
+    assert world.published.manifests[key] == expected
+    assert count_events(world, "resigned") == 0
 
 
 def test_voter_with_an_unreadable_ledger_gets_all_of_it(world):
