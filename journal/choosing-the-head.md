@@ -49,14 +49,27 @@ A leader's decision is a function of what it can reach. Each pair below gives it
 2. A's disk and the store are snapshotted. A and B go on to step 74. Both snapshots are restored, and A and C return before B.
 
 A block-device snapshot keeps the marker's change time. Waiting for B in the second history means waiting in the first, so three voters would survive no loss at all.
-The same holds for any number of voters if *all* that the leader needs are old: for example, all eight are retired, and later return together, to an empty store. That equals an ordinary restart with a new run directory.
-The new rule does not cover it, and the manual says so.
+
 
 **A new run.** A coordinator with an empty store hears two empty machines.
 
 1. It is the job's first start, which must begin at step 0.
 2. Eight other machines have trained the job to step 74, the store was lost, and they are not yet connected.
 
+The machines need not be empty. If all eight voters are retired while they are down, and later return together to an empty store, the leader sees an ordinary restart with a new run directory.
+That is the same limit: the cluster has moved on, and nothing that knows it is reachable.
+
 Only a fact outside both could tell them apart. `--backup` is one. An option such as `--new-run` would be another, but a scheduler repeats the same command for a start and a restart.
+
+The return of retired voters was at first listed as a whole under these limits, which was too wide. A retired machine that is alive comes back at once, reaches a leader that knows better, and is refused.
+It then forgot that, and could vote for an empty store later. The fact had been there, and was not recorded.
+
+| Option | Verdict |
+|---|---|
+| `retire` writes a witness | The store and the new voters have it already, and they are what is lost. The backup has it with its next record. |
+| A refused machine never connects again | The next leader would wait for it as for any absent voter, and `retire` or `--retire-after` would then end that wait without a warning. |
+| **The refusal carries the newest publication, and the machine stores it** | Chosen. `choose_head` counts it as published, so one such machine makes the leader wait for the right voters, and shows that a restored store is old. |
+
+With `--retire-after`, the machine gives up its disk id instead, and so is no voter of the old record any more.
 
 `test_step_does_not_move_back_without_any_evidence` keeps the second histories as expected failures.

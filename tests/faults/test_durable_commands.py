@@ -102,6 +102,26 @@ def test_restored_coordinator_directory_waits_for_every_voter(start_cluster):
     cluster.finish()
 
 
+def test_retired_voter_that_was_refused_reveals_its_successors_to_an_empty_store(start_cluster):
+    cluster = start_cluster(machine_count=3, options=("--replicas", "all"))
+    retired = tuple(cluster.machines)
+    cluster.kill_hosts(*retired)
+    cluster.start_hosts("machine-3", "machine-4")
+    cluster.wait_for_status(state="paused")
+    cluster.run_product("retire", cluster.urls, *retired)
+    cluster.wait_for_all_machines()
+    cluster.start_hosts(retired[0])
+    assert cluster.processes.pop(retired[0]).wait_for_exit() == 2
+    cluster.kill_hosts("coordinator-0", "machine-3", "machine-4")
+    faults.wipe_disk(cluster, "coordinator-0")
+    cluster.start_hosts("coordinator-0", *retired)
+    cluster.wait_for_status(state="paused", step=None, missing_machines=cluster.machines[3:])
+    cluster.assert_no_progress()
+    cluster.kill_hosts(*retired)
+    cluster.start_hosts("machine-3", "machine-4")
+    cluster.finish()
+
+
 def test_backup_keeps_empty_machines_from_starting_a_new_run(start_cluster, tmp_path):
     options = "--backup", tmp_path / "backup", "--backup-interval", 1
     cluster = start_cluster(machine_count=2, options=options)

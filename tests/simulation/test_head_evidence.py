@@ -255,19 +255,43 @@ def test_step_does_not_move_back_without_any_evidence(case):
     check_leader_waits(world, [world.add_machine() for _ in names] if is_empty else names)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no disk knows of the retirement")
-def test_step_does_not_move_back_when_all_retired_voters_return_to_an_empty_store():
+def retire_all_voters():
+    """Return a world that has gone on to step 60, the retired names, and the earlier store."""
     world = create_small_world(8)
     run_until_step(world, 20)
+    store = copy_store(world)
     kill_machines(world, retired_names := list_voters(world))
     for _ in retired_names:
         world.add_machine()
     run_for(world, 3)
     retire_machines(world, retired_names)
     run_until_step(world, 60)
+    return world, retired_names, store
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no disk knows of the retirement")
+def test_step_does_not_move_back_when_all_retired_voters_return_to_an_empty_store():
+    world, retired_names, _ = retire_all_voters()
     expected_step = read_saved_step(world)
     kill_machines(world, world.workers)
     restart_coordinator(world, is_store_lost=True)
     start_machines(world, retired_names)
     run_for(world, 20)
     assert (step := read_saved_step(world)) is None or step >= expected_step
+
+
+@pytest.mark.parametrize("is_store_lost", [False, True], ids=["old_store", "empty_store"])
+def test_retired_voter_that_was_refused_once_reveals_its_successors(is_store_lost):
+    world, retired_names, store = retire_all_voters()
+    start_machines(world, retired_names[:1])
+    run_for(world, 0.5)
+    assert retired_names[0] in world.refusals
+    kill_machines(world, world.workers)
+    if is_store_lost:
+        restart_coordinator(world, is_store_lost=True)
+        check_leader_waits(world, retired_names)
+    else:
+        restore_store(world, store)
+        start_machines(world, retired_names[:1])
+        run_for(world, 0.5)
+        check_leader_waits(world, retired_names)

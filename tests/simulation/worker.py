@@ -194,7 +194,9 @@ class Worker(SupervisedProcess):
                 self._use_disk(self._confirm_copies, connection, message)
             case protocol.Release(is_handed_over):
                 self.exit(ProcessExit.HANDED_OVER if is_handed_over else ProcessExit.RELEASED)
-            case protocol.Refusal(reason):
+            case protocol.Refusal(reason, _, record):
+                if record:
+                    self.disk.state = replace(self.disk.state, retiring_record=record)
                 self._world.record_refusal(self.host, reason)
             case _ if isinstance(message, protocol.MachineRequest):
                 self._use_disk(self._answer_request, connection, message, connection.pages)

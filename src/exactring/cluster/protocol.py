@@ -119,6 +119,7 @@ class MachineState(Message, frozen=True, kw_only=True):
     settings_hash: Hash | None = None  # from the last Promise
     record: CommitRecord | None = None
     published: CommitRecord | None = None  # the newest record known to be published
+    retiring_record: CommitRecord | None = None  # from a Refusal; the machine lacks its ledger
     manifest_hashes: tuple[str, ...] = ()  # those of the record's manifests that are on the disk
     file_hashes: tuple[str, ...] = ()  # of its intact blobs
     partial_part_counts: dict[str, Natural] = {}  # by hash, of those that it is receiving
@@ -155,6 +156,7 @@ class Refusal(Message, frozen=True):
 
     message: str
     version: str = UNREPORTED_VERSION  # of the coordinator
+    retiring_record: CommitRecord | None = None  # a publication, for a retired machine to store
 
 
 class ReplaceHistory(Message, frozen=True):

@@ -78,6 +78,12 @@ class Replica(HistoryStore):
             if not self.blobs.store_part(request.file_hash, request.part_index, request.content):
                 raise OSError(f"the file {request.file_hash} has another hash after it was written")
 
+    def store_retiring_record(self, record: CommitRecord) -> None:
+        """Keep record for a later leader whose control store has lost the retirement."""
+        with wait_for_lock(self._lock_path):
+            state = self._state_file.read_state()
+            self._state_file.write_state(replace(state, retiring_record=record))
+
     def store_commit(self, commit: Commit, entries: Sequence[LedgerEntry]) -> CommitDefect | None:
         """Store the record, unless it has a defect, is stale or entries do not fit."""
         with wait_for_lock(self._lock_path):
@@ -155,4 +161,5 @@ def _describe_state(state: HistoryState) -> MachineState:
         settings_hash=state.settings_hash,
         record=state.record,
         published=state.published,
+        retiring_record=state.retiring_record,
     )

@@ -70,6 +70,7 @@ class Decision:
 def choose_head(evidence: Evidence) -> Decision:
     states = [report.state for report in evidence.reports]
     published = [*(state.published for state in states if state.published), *evidence.own_records]
+    published += _list_retiring_records(evidence)
     stored = [s.record for s in states if s.record and _is_candidate(s.record, evidence)]
     has_stored_record = evidence.has_stored_record and not _is_store_outdated(evidence)
     listed = _build_listed_record(evidence, [*published, *stored])
@@ -167,11 +168,19 @@ def _is_candidate(record: CommitRecord, evidence: Evidence) -> bool:
     return record.run_id == evidence.run_id
 
 
+def _list_retiring_records(evidence: Evidence) -> list[CommitRecord]:
+    """Return the publications that retired machines were sent when they were refused."""
+    records = (report.state.retiring_record for report in evidence.reports)
+    return [record for record in records if record and _is_candidate(record, evidence)]
+
+
 def _is_store_outdated(evidence: Evidence) -> bool:
     """Such a store reveals an old disk no more than an empty one does."""
     order = max((record.order for record in evidence.own_records), default=(0, 0))
     epoch = max(evidence.recorded_epoch, order[0])
     if evidence.listed_run and evidence.listed_run.record_order[0] > epoch:
+        return True
+    if any(record.order > order for record in _list_retiring_records(evidence)):
         return True
     return any(
         state.published and (state.published.order > order or state.promised_epoch > epoch)

@@ -9,7 +9,7 @@ from exactring.cluster.control.memory_checks import ValueChecksum
 from exactring.cluster.protocol import CoordinatorMessage, PlanContent
 from exactring.cluster.settings import ArchiveSchedule, RunSettings, build_archive_schedule
 from exactring.job.layout import Layout
-from exactring.storage.commit_record import Failure
+from exactring.storage.commit_record import CommitRecord, Failure
 
 
 @dataclass
@@ -20,6 +20,7 @@ class Context:
     started_at_s: float
     now_s: float
     head_step: int = 0  # of the last published record
+    published_record: CommitRecord | None = None  # the last one of this term
     archives_origin: bool = True  # False if run.origin is only a later backup of this same run
     epoch: int = 0  # 0 until the leader has chosen one
     retired_disk_ids: set[str] = field(default_factory=set)

@@ -330,8 +330,9 @@ class Leader:
         publisher.finish_recording()
         self._statuses = {}
         self._discovery.is_run_tentative = False
-        step = publisher.published.record.step if publisher.published else 0
-        self._context.head_step = step
+        record = publisher.published.record if publisher.published else None
+        self._context.published_record = record
+        self._context.head_step = step = record.step if record else 0
         if self._state.recovery and self._state.recovery.has_started:
             self._rate.record_save(self._context.now_s, step)
 

@@ -436,9 +436,12 @@ class Roster:
 
     def _create_refusal(self, machine_id: MachineId, message: str) -> protocol.CoordinatorMessage:
         context = self._context
-        if context.run.options.retire_after_s and machine_id.disk_id in context.retired_disk_ids:
+        if machine_id.disk_id not in context.retired_disk_ids:
+            return protocol.Refusal(message, VERSION)
+        if context.run.options.retire_after_s:
             return protocol.ReplaceHistory()
-        return protocol.Refusal(message, VERSION)
+        record = context.published_record or context.term.stored_record
+        return protocol.Refusal(message, VERSION, record)
 
     def _is_following(self, machine: Machine) -> bool:
         return bool(machine.workers) and not machine.is_detached and self.has_promised(machine)

@@ -26,6 +26,7 @@ from exactring.cluster.worker.leader.machine_requests import (
     answer_request,
     read_promise,
     record_job_end,
+    record_retirement,
     restart_for_switch,
     restart_without_history,
 )
@@ -303,7 +304,8 @@ class _WorkerProcess:
                 self._departure.receive_release(message)
             case protocol.Refusal(refusal, version):
                 self._refusal = find_version_problem("coordinator", version, "worker") or refusal
-                self._exit_requested.set()
+                self._history_thread.submit(lambda: record_retirement(resources, message))
+                self._request_exit_after_writes()
             case protocol.ReplaceHistory():
                 self._history_thread.submit(lambda: restart_without_history(resources))
             case protocol.SwitchRun():
@@ -335,6 +337,9 @@ class _WorkerProcess:
         self._history_thread.submit(lambda: record_job_end(resources))
         if resources.settings.exit_when_done and not self._exit_requested.is_set():
             self._is_done = True
-            loop, request_exit = asyncio.get_running_loop(), self._exit_requested.set
-            self._history_thread.submit(lambda: loop.call_soon_threadsafe(request_exit))
-            loop.call_later(resources.failure_timeout_s, request_exit)  # a disk may hang
+            self._request_exit_after_writes()
+
+    def _request_exit_after_writes(self) -> None:
+        loop, request_exit = asyncio.get_running_loop(), self._exit_requested.set
+        self._history_thread.submit(lambda: loop.call_soon_threadsafe(request_exit))
+        loop.call_later(self._resources.failure_timeout_s, request_exit)  # a disk may hang

@@ -22,6 +22,7 @@ class HistoryState(msgspec.Struct, frozen=True, kw_only=True):
     settings_hash: str | None = None
     record: CommitRecord | None = None
     published: CommitRecord | None = None
+    retiring_record: CommitRecord | None = None  # published after disk_id was last in use
     job: Blob | None = None
     ledger: Blob | None = None
     marker: RestoreMarker | None = None

@@ -54,6 +54,12 @@ def record_job_end(resources: Resources) -> None:
         mark_run_ended(resources.settings.data_directory)
 
 
+def record_retirement(resources: Resources, refusal: protocol.Refusal) -> None:
+    if refusal.retiring_record:
+        with suppress(OSError, DamagedHistoryError):  # the worker exits either way
+            resources.history.store_retiring_record(refusal.retiring_record)
+
+
 def restart_for_switch(resources: Resources, disk_id: str, request: protocol.SwitchRun) -> NoReturn:
     directory = resources.settings.data_directory
 
