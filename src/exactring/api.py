@@ -78,19 +78,19 @@ def prepare(
     inputs: Inputs,
     output_directory: PathName,
     *,
-    label: str | PrepareOptions,
+    label: str | Sequence[str] | PrepareOptions,
     dialect: Dialect | None = None,
     snapshot: int | str | None = None,
     workers: int | None = None,
     scheduler: str | None = None,
 ) -> PrepareResult:
-    """Encode inputs as a dataset. label is the label column's name, or all the column options.
+    """Encode inputs as a dataset. label names one or more label columns, or has all the options.
 
     inputs is a path, an Arrow table or a data frame, or a sequence of those. snapshot is the
     version of the Delta Lake table or the snapshot ID of the Iceberg table among them. scheduler
     is the address of a Dask cluster, which then runs the tasks.
     """
-    options = PrepareOptions(label=label) if isinstance(label, str) else label
+    options = label if isinstance(label, PrepareOptions) else PrepareOptions(label=label)
     return prepare_dataset(
         select_snapshot(inputs, snapshot),
         output_directory,

@@ -3,6 +3,7 @@ import typer
 from typer.testing import CliRunner
 
 from exactring.cli.main import app
+from exactring.datasets.manifest import read_manifest
 
 COMMANDS = typer.main.get_command(app).commands
 
@@ -21,5 +22,5 @@ def test_a_second_label_does_not_make_the_first_a_feature(tmp_path):
     (tmp_path / "loans.csv").write_text("income,late,default\n1,0,1\n2,1,0\n")
     arguments = [tmp_path / "loans.csv", "--label", "late", "--label", "default"]
     result = CliRunner().invoke(app, ["prepare", *map(str, arguments), f"--output={tmp_path}/out"])
-    assert result.exit_code == 2 and "--label takes one value" in result.output
-    assert not (tmp_path / "out").exists()
+    assert result.exit_code == 0
+    assert read_manifest(tmp_path / "out").preprocessing.list_feature_names() == ["income"]

@@ -16,6 +16,7 @@ from exactring.cli.output import print_json
 from exactring.compat.reader_options import unquotes_exclusion_files
 from exactring.datasets.manifest import RESERVED_CATEGORY_COUNT, PercentMode
 from exactring.datasets.stored_keys import MAX_EXCLUDED_VALUE_COUNT, check_value_count
+from exactring.datasets.target_summary import describe_targets
 from exactring.engines.phases import Phase, record_phases
 from exactring.errors import InputError
 from exactring.ingest.options import (
@@ -33,6 +34,7 @@ if TYPE_CHECKING:
 
 _PRINTED_INDEX_COUNT = 1 << 16
 _PRINTED_FILE_COUNT = 20
+_COLUMN_TYPES = {"binary": "label", "fraction": "fraction label", "hazard": "event"}
 
 
 def _declare_option(name: str, metavar: str, description: str) -> Any:
@@ -106,8 +108,20 @@ def run_prepare(
     ],
     output: Annotated[Path, _declare_option("--output", "DATASET", "The directory to create.")],
     label: Annotated[
-        str | None,
-        _declare_option("--label", "COLUMN", "The column to predict; default: of --preprocessing."),
+        Texts,
+        _declare_option("--label", "COLUMN", "A column to predict; default: of --preprocessing."),
+    ] = None,
+    fraction_label: Annotated[
+        Texts, _declare_option("--fraction-label", "COLUMN", "A target from 0 to 1.")
+    ] = None,
+    duration: Annotated[
+        str | None, _declare_option("--duration", "COLUMN", "Time to the event or to censoring.")
+    ] = None,
+    event: Annotated[
+        str | None, _declare_option("--event", "COLUMN", "What happened; empty or 0 is censored.")
+    ] = None,
+    horizon: Annotated[
+        list[float] | None, _declare_option("--horizon", "N", "A duration to predict events by.")
     ] = None,
     categorical: Annotated[
         Texts, _declare_option("--categorical", "COLUMN", "Treat as categories.")
@@ -124,7 +138,7 @@ def run_prepare(
         float | None, _declare_option("--weight-scale", "FACTOR", "Multiply all weights.")
     ] = None,
     positive_label: Annotated[
-        Texts, _declare_option("--positive-label", "VALUE", "A label that counts as 1.")
+        Texts, _declare_option("--positive-label", "[COLUMN=]VALUE", "A label that counts as 1.")
     ] = None,
     missing_value: MissingValueOption = None,
     literal_value: Annotated[
@@ -193,7 +207,11 @@ def run_prepare(
     )
     filters = parse_filters(exclude_value, exclude_file, exclude_range, removes_quotes)
     options = PrepareOptions(
-        label=_read_stored_label(preprocessing) if label is None else label,
+        label=label[0] if label and len(label) == 1 else label or (),
+        fraction_labels=fraction_label or (),
+        duration=duration,
+        event=event,
+        horizons=horizon or (),
         positive_labels=positive_label or (),
         weight=weight,
         weight_scale=weight_scale,
@@ -262,15 +280,6 @@ def run_samples(
             print("\n".join(map(str, samples.get_indices(start, stop).tolist())))
 
 
-def _read_stored_label(preprocessing: Path | None) -> str:
-    if preprocessing is None:
-        raise InputError("pass --label COLUMN, or --preprocessing DIR")
-    with shorten_imports():
-        from exactring.ingest.parent_files import ParentFiles
-
-    return ParentFiles(parse_path(preprocessing)).preprocessing.label
-
-
 def parse_row_range(text: str) -> tuple[int, int]:
     try:
         start, stop = map(int, text.split(":"))
@@ -326,7 +335,11 @@ def _split_assignments(option: str, items: Texts) -> Iterator[tuple[str, str]]:
 def _describe_columns(result: "PrepareResult") -> dict[str, str]:
     preprocessing = result.manifest.preprocessing
     types = {column.name: "key" for column in result.manifest.key_columns}
-    types |= {preprocessing.weight or preprocessing.label: "weight", preprocessing.label: "label"}
+    types[preprocessing.weight or preprocessing.label] = "weight"
+    for target in preprocessing.list_targets():
+        types[target.column] = _COLUMN_TYPES[target.kind]
+        if target.duration_column is not None:
+            types[target.duration_column] = "duration"
     for numeric in preprocessing.numeric_columns:
         kind = "date" if numeric.kind == "date" else "numeric"
         types[numeric.name] = f"{kind} ({len(numeric.levels)} levels)"
@@ -352,7 +365,14 @@ def _print_dataset(result: "PrepareResult", phases: list[Phase], as_json: bool) 
         summary["negative_labels"] = list(labels)
     if result.snapshots:
         summary["snapshot"] = ", ".join(item.snapshot_id for item in result.snapshots)
+    targets, events = describe_targets(manifest), dict(result.event_counts or {})
+    if targets:
+        del summary["positive_count"]
+    if events:
+        summary["censored_count"] = events.pop("")
     if as_json:
+        summary |= {"targets": targets} if targets else {}
+        summary |= {"event_counts": events} if events else {}
         summary |= {"exclusion_counts": result.exclusion_counts} if result.exclusion_counts else {}
         print_json({"columns": columns, **summary, "warnings": result.warnings, "phases": phases})
         return
@@ -362,6 +382,10 @@ def _print_dataset(result: "PrepareResult", phases: list[Phase], as_json: bool) 
     for name, description in zip(names, columns.values(), strict=True):
         print(f"{name:<{width}}  {description}")
     print("", *(f"{name:<{width}}  {value}" for name, value in summary.items()), sep="\n")
+    for event, count in events.items():
+        print(f"event {event!r} has {count} records")
+    for target in targets:
+        print(target.format_line())
     for item in result.exclusion_counts:
         pairs = zip(result.source_names, item.record_counts, strict=True)
         files = [

@@ -42,9 +42,16 @@ def prepare_dataset(
 ) -> prepare.PrepareResult:
     """Encode inputs with the reader that dialect and options.format_version select."""
     dialect = _choose_reader(resolve_dialect(dialect, options), options.format_version)
+    if options.preprocessing and not options.get_target_kinds():
+        options = ParentFiles(parse_path(options.preprocessing)).adopt_targets(options)
     if dialect.reader_version <= LAST_READER_VERSION:
         from exactring.compat.readers import prepare as frozen_prepare
 
+        if options.has_target_matrix:
+            raise InputError(
+                f"several labels, --fraction-label and --horizon need dataset format "
+                f"{LAST_FORMAT_VERSION + 1}; remove --format-version and --reader-version"
+            )
         if scheduler is not None:
             raise EngineUsageError(
                 f"--scheduler needs reader version {LAST_READER_VERSION + 1} and dataset format "

@@ -97,7 +97,7 @@ def compute_incidences(layout: HazardLayout, probabilities: NDArray[np.floating]
     return results
 
 
-def fit_hazard_targets(layout: HazardLayout, counts: Int64Array, prefix: str = "") -> list[Target]:
+def fit_hazard_targets(layout: HazardLayout, counts: Int64Array) -> list[Target]:
     """Return the targets whose weighted means are the Aalen-Johansen estimate of counts."""
     targets = []
     for index, horizon in enumerate(layout.horizons):
@@ -107,7 +107,7 @@ def fit_hazard_targets(layout: HazardLayout, counts: Int64Array, prefix: str = "
             censored_rates, competing_rate = _fit_keep_rates(inside, event_index)
             targets.append(
                 Target(
-                    name=f"{prefix}{event}_{format_horizon(horizon)}",
+                    name=f"{event}_{format_horizon(horizon)}",
                     kind="hazard",
                     column=layout.event_column,
                     duration_column=layout.duration_column,

@@ -152,6 +152,17 @@ class Preprocessing(Spec, frozen=True, kw_only=True):
     def index_numeric_columns(self) -> dict[str, int]:
         return {column.name: index for index, column in enumerate(self.numeric_columns)}
 
+    def list_targets(self) -> tuple[Target, ...]:
+        """One binary label counts as a target."""
+        label = Target(
+            name=self.label,
+            kind="binary",
+            column=self.label,
+            positive_labels=self.positive_labels,
+            negative_labels=self.negative_labels or (),
+        )
+        return self.targets or (label,)
+
     def get_target_kinds(self) -> dict[str, ColumnKind]:
         """Return the columns from which the label or the targets are derived."""
         kinds: dict[str, ColumnKind] = {self.label: "text"}

@@ -19,7 +19,7 @@ from exactring.datasets.stored_lineage import (
     TableSnapshot,
     redact_source,
 )
-from exactring.ingest.options import ColumnFilter, Dialect, PrepareOptions
+from exactring.ingest.options import MATRIX_OPTION_NAMES, ColumnFilter, Dialect, PrepareOptions
 from exactring.ingest.sources.file_hashes import SourceHasher
 from exactring.ingest.sources.listing import Inputs, Source, list_sources
 from exactring.system.files import write_durably
@@ -30,11 +30,13 @@ def build_lineage(
 ) -> DatasetLineage:
     filters = list(map(describe_filter, options.excluded_filters))
     lifted = [text.partition("=")[0] for text in options.lifted_exclusions]
+    unused = () if options.has_target_matrix else MATRIX_OPTION_NAMES
+    fields = {name: value for name, value in vars(options).items() if name not in unused}
     return DatasetLineage(
         dataset_hash=dataset_hash,
         exactring_version=version("exactring"),
         sources=list(sources),
-        options=vars(options) | {"excluded_filters": filters, "lifted_exclusions": lifted},
+        options=fields | {"excluded_filters": filters, "lifted_exclusions": lifted},
         dialect=dataclasses.asdict(dialect),
     )
 

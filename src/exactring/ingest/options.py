@@ -6,11 +6,16 @@ import itertools
 import math
 from collections.abc import Iterable, Mapping, Sequence, Set
 from dataclasses import dataclass, field, fields
-from numbers import Number
+from numbers import Number, Real
 from pathlib import Path
 from typing import Any
 
-from exactring.datasets.manifest import DATASET_FORMAT_VERSIONS, PercentMode
+from exactring.datasets.manifest import (
+    DATASET_FORMAT_VERSIONS,
+    MAX_TARGET_COUNT,
+    ColumnKind,
+    PercentMode,
+)
 from exactring.errors import InputError
 from exactring.ingest.values.unicode_forms import fold_case, normalize_text
 
@@ -20,6 +25,8 @@ MAX_CATEGORIES = 1 << 26
 MAX_FOOTER_ROWS = 100
 READER_VERSIONS = (1, 2, 3, 4, 5)
 DEFAULT_READER_VERSION = 5
+MATRIX_OPTION_NAMES = "fraction_labels", "duration", "event", "horizons"
+_SINGLE_TEXT_NAMES = "label", "weight", "duration", "event", "percent", "date_format"
 
 
 @functools.lru_cache(maxsize=1 << 13)  # each call of Model.predict asks for every column
@@ -106,8 +113,12 @@ class ColumnFilter:
 class PrepareOptions:
     """What `prepare` makes of the rows; docs/reference/commands.md describes each option."""
 
-    label: str
-    positive_labels: Sequence[str] = ()
+    label: str | Sequence[str] = ()  # without any target option: the targets of preprocessing
+    fraction_labels: Sequence[str] = ()
+    duration: str | None = None
+    event: str | None = None
+    horizons: Sequence[float] = ()
+    positive_labels: Sequence[str] = ()  # with a target matrix, each may be COLUMN=VALUE
     weight: str | None = None
     categorical: Sequence[str] = ()
     numeric: Sequence[str] = ()
@@ -139,7 +150,7 @@ class PrepareOptions:
         if isinstance(self.preprocessing, str):
             object.__setattr__(self, "preprocessing", Path(self.preprocessing))
         for name, value in vars(self).items():
-            if isinstance(value, str) and name not in ("label", "weight", "percent", "date_format"):
+            if isinstance(value, str) and name not in _SINGLE_TEXT_NAMES:
                 raise InputError(f"{name} = {value!r} must not be a single string")
         self._check_texts()
         if self.percent not in (None, "points", "fraction"):
@@ -166,13 +177,45 @@ class PrepareOptions:
         for start, stop in self.excluded_rows:
             if not 0 <= start < stop < 2**63:
                 raise InputError(f"--exclude-rows {start}:{stop} must satisfy 0 <= START < STOP")
+        self._check_targets()
         self._check_roles()
+
+    @property
+    def has_target_matrix(self) -> bool:
+        return len(self.list_labels()) > 1 or bool(self.fraction_labels or self.horizons)
+
+    def list_labels(self) -> list[str]:
+        return [self.label] if isinstance(self.label, str) else list(self.label)
+
+    def get_target_kinds(self) -> dict[str, ColumnKind]:
+        """Return the columns of the targets in their order, as the user spelled them."""
+        kinds: dict[str, ColumnKind] = dict.fromkeys(self.list_labels(), "text")
+        kinds |= dict.fromkeys(self.fraction_labels, "number")
+        if self.event is not None and self.duration is not None:
+            kinds[self.event], kinds[self.duration] = "text", "number"
+        return kinds
+
+    def get_first_target(self) -> str:
+        return next(iter(self.get_target_kinds()))
+
+    def list_positive_labels(self, label: str) -> list[str]:
+        """Return the values that are given for this column, or else those given for all."""
+        names = set(map(normalize_name, self.list_labels())) if self.has_target_matrix else set()
+        values: dict[str | None, list[str]] = {}
+        for item in self.positive_labels:
+            column, equals_sign, value = item.partition("=")
+            name = normalize_name(column) if equals_sign else None
+            values.setdefault(name if name in names else None, []).append(
+                value if name in names else item
+            )
+        return values.get(normalize_name(label)) or values.get(None, [])
 
     def list_named_columns(self) -> list[str]:
         """Return the columns that every file must have, as the user spelled them."""
         weight = [] if self.weight is None else [self.weight]
         filtered = [column_filter.column for column_filter in self.excluded_filters]
-        return [self.label, *weight, *self.categorical, *self.numeric, *self.keys, *filtered]
+        features = *self.categorical, *self.numeric
+        return [*self.get_target_kinds(), *weight, *features, *self.keys, *filtered]
 
     def _check_texts(self) -> None:
         """Convert the numbers that stand for cells to their texts, and refuse other types."""
@@ -181,17 +224,45 @@ class PrepareOptions:
                 texts = [str(x) if isinstance(x, Number) else x for x in getattr(self, name)]
                 object.__setattr__(self, name, texts)
         lists = {x.name: getattr(self, x.name) for x in fields(self) if x.type == Sequence[str]}
-        for name, items in (lists | {"label": [self.label], "weight": [self.weight or ""]}).items():
+        lists |= {name: [getattr(self, name) or ""] for name in ("weight", "duration", "event")}
+        lists["label"] = self.label if isinstance(self.label, list | tuple) else [self.label]
+        for name, items in lists.items():
             if not isinstance(items, Iterable):
                 raise InputError(f"{name} = {items!r} must be a list of strings")
             for item in items:
                 if not isinstance(item, str):
                     raise InputError(f"{name} has {item!r}, which is not a string")
 
+    def _check_targets(self) -> None:
+        """Also sorts the horizons."""
+        if not isinstance(self.horizons, Sequence):
+            raise InputError(f"horizons = {self.horizons!r} must be a list of numbers")
+        for horizon in self.horizons:
+            if not (isinstance(horizon, Real) and 0 < float(horizon) < 1e38):
+                raise InputError(f"--horizon {horizon!r} must be a positive, finite number")
+        object.__setattr__(self, "horizons", tuple(sorted(set(map(float, self.horizons)))))
+        if len({self.duration is None, self.event is None, not self.horizons}) > 1:
+            raise InputError("pass --duration COLUMN, --event COLUMN and --horizon N together")
+        names = [normalize_name(name) for name in (*self.list_labels(), *self.fraction_labels)]
+        if not (names or self.horizons or self.preprocessing):
+            raise InputError("pass --label COLUMN, or --preprocessing DIR")
+        if (target_count := len(names) + len(self.horizons)) > MAX_TARGET_COUNT:
+            raise InputError(
+                f"the options name {target_count} targets; the limit is {MAX_TARGET_COUNT}"
+            )
+        for name in (name for name in names if names.count(name) > 1):
+            raise InputError(f"column {name!r} is given to --label or --fraction-label twice")
+        if self.positive_labels and (names or self.horizons) and not self.list_labels():
+            raise InputError(f"--positive-label {self.positive_labels[0]} needs --label")
+
     def _check_roles(self) -> None:
+        labels = set(map(normalize_name, self.list_labels()))
         roles: dict[str, str] = {}
         for option, names in {
-            "--label": [self.label],
+            "--label": self.list_labels(),
+            "--fraction-label": self.fraction_labels,
+            "--duration": [] if self.duration is None else [self.duration],
+            "--event": [x for x in [self.event] if x and normalize_name(x) not in labels],
             "--weight": [] if self.weight is None else [self.weight],
             "--categorical": self.categorical,
             "--numeric": self.numeric,

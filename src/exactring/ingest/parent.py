@@ -47,7 +47,7 @@ class ParentPackage:
         """The stored negative labels apply unless the label or its positive values have changed."""
         stored = self.files.preprocessing
         check = DriftCheck(self.files.profile, options.allow_unknown)
-        if (normalize_name(options.label), positive_labels) != (
+        if stored.targets or (normalize_name(options.get_first_target()), positive_labels) != (
             stored.label,
             stored.positive_labels,
         ):

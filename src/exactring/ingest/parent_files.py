@@ -10,6 +10,7 @@ from typing import Any
 import msgspec
 
 from exactring.datasets.bundle_files import BundleFiles, is_bundle
+from exactring.datasets.hazards import get_hazard_layout
 from exactring.datasets.manifest import (
     INDEX_NAME,
     Preprocessing,
@@ -82,7 +83,7 @@ class ParentFiles:
             raise InputError(f"{self.directory} was prepared with {expected}, not {actual}")
         numeric = {column.name for column in stored.numeric_columns}
         categorical = {column.name for column in stored.categorical_columns}
-        unused = {options.label, options.weight or options.label, *options.ignore}
+        unused = {*options.get_target_kinds(), *filter(None, [options.weight]), *options.ignore}
         conflicts = (
             (set(map(normalize_name, options.numeric)) - numeric)
             | (set(map(normalize_name, options.categorical)) - categorical)
@@ -90,9 +91,22 @@ class ParentFiles:
         )
         if conflicts:
             raise InputError(f"columns {sorted(conflicts)} have other roles in {self.directory}")
-        if not options.positive_labels and normalize_name(options.label) == stored.label:
-            options = replace(options, positive_labels=stored.positive_labels)
+        options = self._adopt_positive_labels(options)
         return self._adopt_vocabulary_limits(self._adopt_roles(options))
+
+    def adopt_targets(self, options: PrepareOptions) -> PrepareOptions:
+        """Return options, which name no target, with the stored ones."""
+        targets = self.preprocessing.list_targets()
+        labels = [item.column for item in targets if item.kind == "binary"]
+        hazards = get_hazard_layout(targets)
+        return replace(
+            options,
+            label=labels if self.preprocessing.targets else labels[0],
+            fraction_labels=[item.column for item in targets if item.kind == "fraction"],
+            duration=hazards.duration_column if hazards else None,
+            event=hazards.event_column if hazards else None,
+            horizons=hazards.horizons if hazards else (),
+        )
 
     @contextmanager
     def explain_missing_columns(self, compared_names: Collection[str]) -> Iterator[None]:
@@ -118,6 +132,17 @@ class ParentFiles:
 
     def _list_key_names(self) -> list[str]:
         return [column.name for column in self.manifest.key_columns]
+
+    def _adopt_positive_labels(self, options: PrepareOptions) -> PrepareOptions:
+        labels = map(normalize_name, options.list_labels())
+        names = [name for name in labels if not options.list_positive_labels(name)]
+        added = [
+            f"{target.column}={value}" if options.has_target_matrix else value
+            for target in self.preprocessing.list_targets()
+            if target.column in names
+            for value in target.positive_labels
+        ]
+        return replace(options, positive_labels=[*options.positive_labels, *added])
 
     def _adopt_roles(self, options: PrepareOptions) -> PrepareOptions:
         """Default the weight and the keys to the stored ones that options do not ignore."""

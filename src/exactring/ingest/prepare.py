@@ -73,6 +73,7 @@ class PrepareResult(NamedTuple):
     exclusion_counts: tuple[ExclusionCount, ...] = ()
     source_names: tuple[str, ...] = ()  # in the order of each of exclusion_counts
     snapshots: tuple[TableSnapshot, ...] = ()
+    event_counts: dict[str, int] | None = None  # of the included records; "" is censored
 
 
 def prepare_dataset(
@@ -146,7 +147,7 @@ def _run_stages(
         if parent:
             parent.vocabularies.share_files(engine)
         if not rebuild:
-            check_duplicate_files(sources, options.label, dialect, rules, engine)
+            check_duplicate_files(sources, options.get_first_target(), dialect, rules, engine)
         schema = parent.schema if parent else None
         with parent.files.explain_missing_columns(compared_names) if parent else nullcontext():
             draft = draft_plan(
@@ -222,6 +223,7 @@ def _run_stages(
             lineage.exclusion_counts,
             tuple(source.name for source in read_plan.sources),
             lineage.snapshots,
+            dict(sorted(fitted.target_evidence.record_counts.items())) or None,
         )
         start_phase("store")
     start_phase("close")

@@ -130,7 +130,7 @@ def prepare_dataset(
     ):
         if dialect.reader_version > 3 and original is None:
             with LocalEngine(worker_count) as engine:
-                check_duplicate_files(sources, options.label, dialect, rules, engine)
+                check_duplicate_files(sources, options.get_first_target(), dialect, rules, engine)
         directory = root / STAGED_DATASET_NAME
         reused = stored and (stored.preprocessing, stored.notation)
         rebuilt = original and (original.dataset_hash, original.row_form)
@@ -251,7 +251,7 @@ def _write_dataset(
     checkpoints.track_state("statistics", statistics)
     writer = DatasetWriter(passes, preprocessing, encoder, fitted.record_count, directory)
     manifest = writer.write_files()
-    check_classes(manifest, data.seen_labels, data.options.label, data.warn)
+    check_classes(manifest, data.seen_labels, data.options.get_first_target(), data.warn)
     if drift_check is not None and not is_rebuild:  # its dataset hash checks the rows
         drift_check.report_findings(data.warn, manifest.record_count - manifest.included_count)
     sample = writer.get_sample()

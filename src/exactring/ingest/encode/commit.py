@@ -22,6 +22,7 @@ from exactring.ingest.encode.stage import EncodedPart, EncodePlan, encode_scans,
 from exactring.ingest.fit.checks.label_leaks import report_label_leaks
 from exactring.ingest.fit.labels import check_classes
 from exactring.ingest.fit.stage import FittedInput
+from exactring.ingest.fit.targets import check_target_values
 from exactring.ingest.options import PrepareOptions
 from exactring.ingest.scan.stage import ScannedInput
 from exactring.ingest.sources.listing import Warn
@@ -55,7 +56,10 @@ def write_records(
     start_phase("join")
     parts = [item.result for item in completed]
     manifest = commit_parts(part_plan, (part.summary for part in parts))
-    check_classes(manifest, fitted.seen_labels, options.label, warn)
+    if options.has_target_matrix:
+        check_target_values(manifest, fitted.target_evidence, read_plan.spellings, warn)
+    else:
+        check_classes(manifest, fitted.seen_labels, options.get_first_target(), warn)
     if drift_check := plan.build_drift_check(options.allow_unknown):
         for part in parts:
             drift_check.add_counts(part.drift_counts)
@@ -66,7 +70,8 @@ def write_records(
         )
     sample = Batch._make(join_samples([part.sample for part in parts]))
     names = fitted.preprocessing.list_feature_names()
-    report_label_leaks(sample, [read_plan.spellings[name] for name in names], warn)
+    spellings = [read_plan.spellings[name] for name in names]
+    report_label_leaks(sample, spellings, warn, fitted.preprocessing.targets or ())
     distributions = _build_distributions(manifest, fitted, parts, sample)
     write_durably(directory / DISTRIBUTIONS_NAME, encode_distributions(distributions))
     write_durably(directory / SCHEMA_NAME, encode_schema(read_plan.schema))

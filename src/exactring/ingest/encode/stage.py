@@ -30,6 +30,7 @@ from exactring.ingest.scan.downloads import ExpectedObject, confirm_downloads
 from exactring.ingest.scan.parsed_rows import ParsedRows
 from exactring.ingest.scan.parsing import ScanPlan
 from exactring.ingest.scan.stage import ScannedInput
+from exactring.ingest.scan.target_parsing import complete_targets
 from exactring.ingest.scan.task import ScannedRows, map_parsed_rows
 from exactring.ingest.training_profile import TrainingProfile
 from exactring.job.arrays import Batch
@@ -107,7 +108,9 @@ def _encode_scan(
         statistics.add_rows(rows.features, batch)
         if drift_check is not None:
             drift_check.add_rows(rows.features, batch)
-        batch = batch._replace(labels=rows.targets, weights=rows.weights)
+        batch = batch._replace(
+            labels=complete_targets(plan.preprocessing, rows), weights=rows.weights
+        )
         samples[rows.first_index] = take_sample(
             batch, rows.first_index, rows.is_included, sample_indices
         )

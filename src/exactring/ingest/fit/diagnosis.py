@@ -65,6 +65,7 @@ class Diagnosis:
     spellings: dict[str, str]
     rules: ValueRules
     are_kinds_stored: bool
+    has_target_matrix: bool = False
 
     def build_error(
         self, problems: list[Problem], sentinels: dict[str, list[Sentinels]], is_complete: bool
@@ -117,7 +118,8 @@ class Diagnosis:
             case "type":
                 return [f"--ignore {shlex.quote(spelling)}"]
             case "label" if values:
-                return ["--positive-label VALUE"]
+                prefix = shlex.quote(f"{spelling}=") if self.has_target_matrix else ""
+                return [f"--positive-label {prefix}VALUE"]
             case "label":
                 return [f"--exclude-value {shlex.quote(f'{spelling}=')}"]
             case "weight" if scale := choose_weight_scale(np.array(problem.weight_range)):

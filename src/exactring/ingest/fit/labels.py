@@ -5,7 +5,6 @@ from typing import NamedTuple
 
 from exactring.datasets.manifest import Manifest, ValueRules
 from exactring.errors import InputError
-from exactring.ingest.options import PrepareOptions, normalize_name
 from exactring.ingest.sources.chunk import Column
 from exactring.ingest.sources.listing import Warn
 from exactring.ingest.values.notation import Notation
@@ -29,12 +28,12 @@ class LabelValues(NamedTuple):
 
 
 def read_positive_labels(
-    options: PrepareOptions, rules: ValueRules, notation: Notation
+    name: str, values: Sequence[str], rules: ValueRules, notation: Notation
 ) -> tuple[str, ...]:
     """Return the canonical values of --positive-label. notation is that of the first file."""
-    labels, name = [text.strip() for text in options.positive_labels], normalize_name(options.label)
+    labels = [text.strip() for text in values]
     if not any("," in text or BARE_FRACTION.fullmatch(text) for text in labels):
-        return tuple(sorted(set(map(get_canonicalizer(rules), options.positive_labels))))
+        return tuple(sorted(set(map(get_canonicalizer(rules), values))))
     rules = ValueRules(literal_values=DEFAULT_MISSING_VALUES, canonical_form=rules.canonical_form)
     column = Column(name, name, build_text_array(labels), rules, notation)
     return tuple(sorted({*parse_texts(column).fill_null("").to_pylist()}))

@@ -12,6 +12,7 @@ from exactring.ingest.fit.checks.identifiers import describe_identifier
 from exactring.ingest.fit.diagnosis import build_sentinel_error
 from exactring.ingest.fit.labels import check_label_count
 from exactring.ingest.fit.numeric_stage import fit_numeric_columns
+from exactring.ingest.fit.targets import fit_targets
 from exactring.ingest.fit.vocabularies.stage import (
     FittedVocabulary,
     VocabularyPlan,
@@ -22,6 +23,7 @@ from exactring.ingest.keys.accounting import Account
 from exactring.ingest.options import PrepareOptions
 from exactring.ingest.parent import ParentPackage
 from exactring.ingest.scan.stage import ScannedInput, list_refused_sentinels
+from exactring.ingest.scan.target_parsing import TargetEvidence
 from exactring.ingest.sources.listing import Warn
 
 
@@ -29,6 +31,7 @@ class FittedInput(NamedTuple):
     preprocessing: Preprocessing
     vocabularies: list[Completed[FittedVocabulary]]
     seen_labels: set[str]
+    target_evidence: TargetEvidence
 
 
 def fit_preprocessing(
@@ -43,6 +46,12 @@ def fit_preprocessing(
     plan, read_plan = scanned.plan, scanned.plan.read_plan
     seen_labels = set[str]().union(*(scan.result.seen_labels for scan in scanned.scans))
     check_label_count(seen_labels, read_plan.spellings[plan.label])
+    evidence, target_plan = TargetEvidence(), plan.target_plan
+    for scan in scanned.scans:
+        evidence.add_evidence(scan.result.target_evidence)
+    targets = (
+        fit_targets(target_plan, evidence, read_plan.spellings, warn) if target_plan else UNSET
+    )
     if options.weight is not None:
         rounding = WeightRounding()
         for scan in scanned.scans:
@@ -77,8 +86,9 @@ def fit_preprocessing(
         numeric_columns=numeric_columns,
         categorical_columns=tuple(item.result.column for item in vocabularies),
         negative_labels=tuple(negative_labels) if positive_labels else UNSET,
+        targets=targets,
     )
-    return FittedInput(preprocessing, vocabularies, seen_labels)
+    return FittedInput(preprocessing, vocabularies, seen_labels, evidence)
 
 
 def _reduce_account(account: Account | None, names: list[str]) -> Account | None:

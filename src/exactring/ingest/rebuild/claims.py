@@ -95,7 +95,7 @@ def count_rows(
 ) -> list[int]:
     """With keeps_blank_rows, a CSV row of bare separators or with one cell is a record."""
     request = ReadRequest(
-        required_columns=[claims.options.label],
+        required_columns=[claims.manifest.preprocessing.label],
         ignored_columns=None,
         label=claims.manifest.preprocessing.label,
         dialect=keep_blank_rows(claims.dialect) if keeps_blank_rows else claims.dialect,

@@ -2,17 +2,18 @@
 
 import contextlib
 import shutil
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 from typing import NamedTuple
 
+import numpy as np
 import pyarrow as pa
 
 from exactring.engines.task_files import Arrays, TaskFileReader, write_task_file
 from exactring.ingest.features import Features
 from exactring.ingest.sources.chunk import Mask
 from exactring.ingest.sources.lines import export_texts, import_texts
-from exactring.job.arrays import Bytes, Int32Array
+from exactring.job.arrays import Int32Array
 from exactring.system.resources import read_available_memory_bytes
 
 # Beyond the page cache, a slow disk would cost more than parsing again (journal/prepare.md).
@@ -23,9 +24,10 @@ class ParsedRows(NamedTuple):
     first_index: int
     is_included: Mask
     features: Features  # of the included rows, like targets and weights
-    targets: Bytes  # as Batch.labels: one binary label, or the matrix of datasets/targets.py
+    targets: np.ndarray  # as Batch.labels, but without the hazards
     weights: Int32Array
     keys: list[pa.Array]  # for each key file, a line for every row
+    outcomes: Sequence[np.ndarray] = ()  # for hazards: the chunk's events as lines, and Outcomes
 
 
 class CacheFullError(Exception):
@@ -47,6 +49,8 @@ def write_row_cache(path: Path, max_bytes: int) -> Iterator[Callable[[ParsedRows
         try:
             if remaining_bytes > 0:
                 writer.add_entries({str(rows.first_index): _export_rows(rows)})
+                if rows.outcomes:
+                    writer.add_entries({str(rows.first_index): list(rows.outcomes)})
         except OSError:  # such as a quota that the free space does not show
             remaining_bytes = 0
         if writer.byte_count > max_bytes:
@@ -72,12 +76,13 @@ def list_cached_indices(reader: TaskFileReader) -> list[int]:
 
 
 def read_cached_rows(reader: TaskFileReader, first_index: int) -> ParsedRows:
-    arrays = iter(next(reader.read_section(str(first_index))))
+    entries = reader.read_section(str(first_index))
+    arrays, outcomes = next(entries), next(entries, ())
     is_included, targets, weights, values, codes, columns, counts, extremes, *rest = arrays
     texts, *keys = map(import_texts, rest[::2], rest[1::2])
     features = Features(values, codes, texts, columns, counts, extremes)
     # Callers keep the masks, and a view would keep all the arrays.
-    return ParsedRows(first_index, is_included.copy(), features, targets, weights, keys)
+    return ParsedRows(first_index, is_included.copy(), features, targets, weights, keys, outcomes)
 
 
 def _export_rows(rows: ParsedRows) -> Arrays:

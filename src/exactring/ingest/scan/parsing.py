@@ -20,6 +20,7 @@ from exactring.ingest.rebuild.record_indices import (
     restore_selection,
 )
 from exactring.ingest.scan.parsed_rows import ParsedRows
+from exactring.ingest.scan.target_parsing import TargetParser, TargetPlan
 from exactring.ingest.sources.chunk import Chunk, Mask
 from exactring.ingest.values.targets import parse_labels, round_weights, scale_weights
 from exactring.job.arrays import UNIT_SAMPLE_WEIGHT
@@ -29,7 +30,8 @@ from exactring.job.arrays import UNIT_SAMPLE_WEIGHT
 class ScanPlan:
     read_plan: ReadPlan
     key_plan: KeyPlan
-    label_values: LabelValues
+    label_values: LabelValues  # of one binary label
+    target_plan: TargetPlan | None = None  # of anything else
     vocabularies: StoredVocabularies | None  # those of --preprocessing
     scratch_directory: Path  # for files that no task needs from another
     locator: RecordLocator | None = None  # in a rebuild
@@ -81,6 +83,7 @@ class RowParser:
         self._plan, self._rules = plan, plan.read_plan.rules
         self._parser = FeatureParser(plan.numeric_kinds, plan.categorical_names, self._rules)
         self.seen_labels, self.weight_rounding = set[str](), WeightRounding()
+        self.targets = TargetParser(plan.target_plan or TargetPlan((), None, ()), self._rules)
 
     def parse_rows(
         self,
@@ -89,16 +92,23 @@ class RowParser:
         observer: CellObserver | None = None,
     ) -> ParsedRows:
         plan, rules, chunk = self._plan, self._rules, records.chunk
-        labels, texts = parse_labels(chunk.get_column(plan.label, rules), *plan.label_values)
-        self.seen_labels.update(texts)
+        labels, outcomes = np.zeros(chunk.row_count, np.uint8), list[np.ndarray]()
+        if plan.target_plan is None:
+            labels, texts = parse_labels(chunk.get_column(plan.label, rules), *plan.label_values)
+            self.seen_labels.update(texts)
         weights = np.full(len(labels), UNIT_SAMPLE_WEIGHT, np.int32)
         if plan.read_plan.weight is not None:
             scaled = scale_weights(chunk.get_column(plan.read_plan.weight, rules))
             self.weight_rounding.add_weights(scaled, labels)
             weights[:] = round_weights(scaled)
+        targets: np.ndarray = labels
+        if plan.target_plan is not None:
+            targets, outcomes = self.targets.parse_chunk(chunk, weights)
         features = self._parser.parse_chunk(chunk, observer)
         if plan.vocabularies is not None:
             find_categories = plan.vocabularies.find_categories
             refuse_ambiguous_categories(chunk, plan.categorical_names, rules, find_categories)
         is_included, keys = selection.is_included, selection.keys
-        return ParsedRows(records.first_index, is_included, features, labels, weights, keys)
+        return ParsedRows(
+            records.first_index, is_included, features, targets, weights, keys, outcomes
+        )

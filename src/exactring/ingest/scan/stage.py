@@ -28,6 +28,7 @@ from exactring.ingest.rebuild.record_indices import RecordLocator
 from exactring.ingest.scan.downloads import DownloadLog
 from exactring.ingest.scan.parsed_rows import compute_cache_budget
 from exactring.ingest.scan.parsing import ScanPlan
+from exactring.ingest.scan.target_parsing import TargetPlan, plan_targets
 from exactring.ingest.scan.task import Scan, scan_splits
 from exactring.ingest.sources.file_hashes import get_file_size
 from exactring.object_store import S3Path, block_downloads
@@ -68,10 +69,12 @@ def scan_input(
     uncertain_names, scans = list[str](), list[Scan]()
     while True:
         start_phase("scan")
+        label_values, target_plan = _plan_labels(read_plan, options, parent, locator is not None)
         plan = ScanPlan(
             read_plan=read_plan,
             key_plan=key_plan,
-            label_values=_read_label_values(read_plan, options, parent, locator is not None),
+            label_values=label_values,
+            target_plan=target_plan,
             vocabularies=parent.vocabularies if parent else None,
             scratch_directory=scratch_directory,
             locator=locator,
@@ -116,16 +119,20 @@ def list_refused_sentinels(
     return refused
 
 
-def _read_label_values(
+def _plan_labels(
     plan: ReadPlan, options: PrepareOptions, parent: ParentPackage | None, is_rebuild: bool
-) -> LabelValues:
+) -> tuple[LabelValues, TargetPlan | None]:
     first = next(split for split in (*plan.splits, None) if not split or split.row_count != 0)
     if first is None:
         raise InputError("the input has no rows")
-    labels = read_positive_labels(options, plan.rules, plan.get_notation(first.source_index))
+    reading = plan.rules, plan.get_notation(first.source_index)
+    if options.has_target_matrix:
+        stored = parent.files.preprocessing if parent else None
+        return LabelValues(()), plan_targets(options, *reading, stored)
+    labels = read_positive_labels(plan.label or "", options.positive_labels, *reading)
     values = parent.describe_labels(options, labels) if parent else LabelValues(labels)
     # The dataset hash checks the labels of a rebuild.
-    return LabelValues(*values[:2], None) if is_rebuild else values
+    return LabelValues(*values[:2], None) if is_rebuild else values, None
 
 
 def _group_splits(plan: ScanPlan) -> list[range]:
@@ -155,7 +162,7 @@ def _run_scans(runner: TaskRunner, plan: ScanPlan, groups: Sequence[range]) -> l
         cache_bytes = int(row_bytes * sum(sizes_or_largest[group.start : group.stop]))
         readings = list(map(plan.read_plan.get_split_reading, group))
         tasks.append(Task(readings, (plan, group, cache_bytes)))
-    identity = plan.key_plan.columns, plan.label_values
+    identity = plan.key_plan.columns, plan.label_values, plan.target_plan
     scans, searched_count = list[Scan](), 0
     with closing(runner.run_tasks(scan_splits, identity, tasks)) as completed:
         for group, (result, path) in zip(groups, completed, strict=True):
@@ -216,6 +223,6 @@ def _build_error(
     split_count = sum(len(scan.result.read_evidence) for scan in scans)
     is_complete = split_count == len(read_plan.splits) or not problems[-1].name
     columns = plan.label, read_plan.feature_kinds, read_plan.spellings
-    return Diagnosis(*columns, read_plan.rules, has_parent).build_error(
+    return Diagnosis(*columns, read_plan.rules, has_parent, options.has_target_matrix).build_error(
         problems, list_refused_sentinels(plan, options, fitted), is_complete
     )

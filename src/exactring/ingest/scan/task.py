@@ -44,6 +44,7 @@ from exactring.ingest.scan.parsed_rows import (
     write_row_cache,
 )
 from exactring.ingest.scan.parsing import RowParser, ScanPlan
+from exactring.ingest.scan.target_parsing import TargetEvidence
 from exactring.ingest.sources.chunk import CellError, Chunk
 from exactring.ingest.values.targets import parse_labels, parse_weights
 from exactring.job.arrays import Int64Array
@@ -66,6 +67,7 @@ class ScanResult(msgspec.Struct, kw_only=True):
     included_count: int = 0
     searched_count: int = 0  # of the rows from the first problem on
     seen_labels: set[str] = set()
+    target_evidence: TargetEvidence
     weight_errors: tuple[np.ndarray, np.ndarray]  # the sums and extremes of WeightRounding
     sample_ranks: np.ndarray  # by numeric feature, the highest result of write_candidates
     written_key_count: int = 0
@@ -151,6 +153,7 @@ class _Scanner:
         self._counter, rounding = CountWriter(writer), self._parser.weight_rounding
         self.result = ScanResult(
             seen_labels=self._parser.seen_labels,
+            target_evidence=self._parser.targets.evidence,
             weight_errors=(rounding.sums, rounding.extremes),
             sample_ranks=np.zeros(len(plan.numeric_kinds), np.int64),
             excluded_missing_counts=np.zeros(len(plan.categorical_names), np.int64),
@@ -239,6 +242,7 @@ class _Scanner:
         """Return the valid numbers of a chunk that cannot be parsed, and all its problems."""
         plan, weight = self._plan, self._plan.read_plan.weight
         parsers: list[ColumnParser] = [(plan.label, lambda x: parse_labels(x, *plan.label_values))]
+        parsers = plan.target_plan.list_parsers() if plan.target_plan else parsers
         parsers += [] if weight is None else [(weight, parse_weights)]
         values = np.full((len(plan.numeric_kinds), chunk.row_count), np.nan, np.float32)
         by_name, kinds = (

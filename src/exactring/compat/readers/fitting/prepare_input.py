@@ -52,7 +52,7 @@ class PrepareInput:
         self.format_version = options.format_version or LAST_FORMAT_VERSION
         self.selector = selector
         self.ignored_names = frozenset(map(normalize_name, options.ignore))
-        self.label = normalize_name(options.label)
+        self.label = normalize_name(options.get_first_target())
         self.weight = None if options.weight is None else normalize_name(options.weight)
         self.positive_labels = tuple(
             sorted(set(map(get_canonicalizer(rules), options.positive_labels)))
@@ -104,7 +104,8 @@ class PrepareInput:
         self.reader.notations.set_kinds(feature_kinds | weight, key_kinds)
         self.selector.read_filters(notation)
         if notation.applies_mark_to_keys:
-            self.positive_labels = read_positive_labels(self.options, self.rules, notation)
+            values = self.options.positive_labels
+            self.positive_labels = read_positive_labels(self.label, values, self.rules, notation)
 
     def refuses_sentinels(self, name: str, sentinels: Sentinels) -> bool:
         is_refused = refuses_sentinels(name, sentinels, self.options.numeric, self.rules)

@@ -1,24 +1,47 @@
 """Finding a feature that alone predicts the label, which usually was recorded after it."""
 
+import itertools
+from collections.abc import Iterator, Sequence
+
 import numpy as np
 from numpy.typing import NDArray
 
+from exactring.datasets.manifest import TARGET_SCALE, Target
 from exactring.ingest.sources.listing import Warn
-from exactring.job.arrays import Batch, Bytes
+from exactring.job.arrays import MASKED_TARGET, Batch, Bytes
 
 SAMPLE_ROW_COUNT = 8192
 _MIN_AUC = 0.95
 _MIN_CLASS_COUNT = 10
+_MAX_LABEL_COUNT = 32  # that are checked
 _LEVEL_SHIFT = 3  # 32 groups of levels
 
 
-def report_label_leaks(sample: Batch, spellings: list[str], warn: Warn) -> None:
+def report_label_leaks(
+    sample: Batch, spellings: list[str], warn: Warn, targets: Sequence[Target] = ()
+) -> None:
     """spellings has the name of each feature, numeric ones first."""
-    for index, auc in find_label_leaks(sample).items():
-        warn(
-            f"column {spellings[index]!r} alone predicts the label (AUC {auc:.2f}); if it is "
-            "recorded after the outcome, pass --ignore COLUMN"
-        )
+    samples = _split_by_label(sample, targets) if targets else [("the label", sample)]
+    for description, labelled in itertools.islice(samples, _MAX_LABEL_COUNT):
+        for index, auc in find_label_leaks(labelled).items():
+            warn(
+                f"column {spellings[index]!r} alone predicts {description} (AUC {auc:.2f}); if it "
+                "is recorded after the outcome, pass --ignore COLUMN"
+            )
+
+
+def _split_by_label(sample: Batch, targets: Sequence[Target]) -> Iterator[tuple[str, Batch]]:
+    """Yield the sample with one label for each event, up to any horizon, and each binary target."""
+    groups: dict[str, list[int]] = {}
+    for index, item in reversed(list(enumerate(targets))):
+        if item.kind != "fraction":
+            name = f"event {item.event!r}" if item.event else f"label {item.name!r}"
+            groups.setdefault(name, []).append(index)
+    for name, indices in groups.items():
+        values = sample.labels[:, indices]
+        labelled = sample._replace(labels=(values == TARGET_SCALE).any(axis=1).astype(np.uint8))
+        has_value = (values != MASKED_TARGET).any(axis=1)
+        yield name, Batch._make(array[has_value] for array in labelled)
 
 
 def find_label_leaks(sample: Batch) -> dict[int, float]:
