@@ -125,7 +125,7 @@ def compare_with_captum(run: Path, row_count: int) -> None:
         expected = ShapleyValueSampling(compute_logits).attribute(*inputs, n_samples=1000).numpy()
     expected -= baseline.mean_effects / 256
     explainer = Explainer(predictor, baseline)
-    actual = explainer.compute_attributions(encoded.batch, ThreadPool(1))
+    actual = explainer.compute_attributions(encoded.batch, ThreadPool(1))[:, 0]
     actual_reasons, expected_reasons = (select_reasons(x, REASON_COUNT) for x in (actual, expected))
     error = np.abs(actual / explainer.denominator / 256 - expected)
     shared = (actual_reasons[:, :, None] == expected_reasons[:, None]).any(axis=2).mean()

@@ -33,6 +33,7 @@ from exactring.object_store import parse_path
 from exactring.replay.result import ReplayResult
 from exactring.saved_state.sources import Step, open_saved_run
 from exactring.scoring import prediction_files
+from exactring.scoring.against import AgainstColumns
 from exactring.scoring.loaded_model import ModelPackage, open_model
 from exactring.scoring.metrics import Metrics
 from exactring.scoring.prediction import Model, evaluate_model, predict_probabilities
@@ -248,7 +249,7 @@ def evaluate(
     by: str | Sequence[str] | None = None,
     step: Step = None,
     against: PathName | None = None,
-    against_column: str | None = None,
+    against_column: AgainstColumns = None,
     excluded_filters: Sequence[ColumnFilter] = (),
     excluded_rows: Sequence[tuple[int, int]] = (),
     require: str | Sequence[str] = (),
@@ -259,13 +260,14 @@ def evaluate(
     against is another run or bundle, whose model is compared with this one on the same rows.
     Raises MismatchError if a condition of require, such as "auc>=0.8", fails.
     """
-    requirements = parse_requirements(require, (against, against_column) != (None, None))
     with (
         _open_model(run, step, credentials, scheduler) as model,
         nullcontext()
         if against is None
         else _open_model(against, None, credentials, scheduler) as other,
     ):
+        has_comparison = against is not None or against_column is not None
+        requirements = parse_requirements(require, has_comparison, model.targets)
         metrics = evaluate_model(
             model,
             select_snapshot(inputs, snapshot),
@@ -297,7 +299,7 @@ def predict(
     step: Step = None,
     scheduler: str | None = None,
 ) -> NDArray[np.float64]:
-    """Return one probability for each row of inputs, in order. run may also be a bundle."""
+    """Return the result of Model.predict for inputs. run may also be a bundle."""
     with _open_model(run, step, credentials, scheduler) as model:
         return predict_probabilities(
             model,

@@ -36,7 +36,7 @@ def build_case(numerics_version, numeric_count, cardinalities, row_count, **fiel
 
 
 def build_explainer(predictor, row):
-    mean_effects = np.zeros(row.levels.size + row.categories.size, np.int64)
+    mean_effects = np.zeros((1, row.levels.size + row.categories.size), np.int64)
     return Explainer(predictor, Baseline(row, mean_effects))
 
 
@@ -56,7 +56,7 @@ def test_few_columns_get_the_mean_over_all_permutations(
             else:
                 hybrid.categories[:, index] = batch.categories[:, index]
             expected[:, column] += predictor.compute_logits(hybrid, None)
-    actual = build_explainer(predictor, baseline).compute_attributions(batch, ThreadPool(2))
+    actual = build_explainer(predictor, baseline).compute_attributions(batch, ThreadPool(2))[:, 0]
     assert expected.any()
     np.testing.assert_array_equal(actual, expected)
 
@@ -67,7 +67,7 @@ def test_sampled_values_sum_to_the_logit_and_ignore_other_rows_and_threads(numer
     explainer = build_explainer(predictor, baseline)
     actual = explainer.compute_attributions(batch, ThreadPool(3))
     difference = predictor.compute_logits(batch, None) - predictor.compute_logits(baseline, None)
-    np.testing.assert_array_equal(actual.sum(axis=1), explainer.denominator * difference)
+    np.testing.assert_array_equal(actual.sum(axis=(1, 2)), explainer.denominator * difference)
     last_row = Batch._make(array[-1:] for array in batch)
     assert np.array_equal(explainer.compute_attributions(last_row, ThreadPool(2)), actual[-1:])
 
@@ -79,12 +79,12 @@ def test_sampled_values_are_exact_for_pairwise_interactions(monkeypatch):
 
     def compute_quadratic_logits(_scorer, rows, coalitions):
         levels = rows.levels[:, None] * explainer._coalitions.masks[coalitions]
-        return (levels @ coefficients * levels).sum(axis=2)
+        return (levels @ coefficients * levels).sum(axis=2, keepdims=True)
 
     monkeypatch.setattr(CoalitionScorer, "compute_logits", compute_quadratic_logits)
     explainer = build_explainer(predictor, baseline)
     doubled = batch.levels @ (coefficients + coefficients.T) * batch.levels
-    actual = explainer.compute_attributions(batch, ThreadPool(1))
+    actual = explainer.compute_attributions(batch, ThreadPool(1))[:, 0]
     np.testing.assert_array_equal(2 * actual, explainer.denominator * doubled)
 
 
@@ -100,7 +100,7 @@ def test_incremental_logits_equal_whole_forward_passes(numerics_version, hidden_
     hybrids = Batch._make(np.repeat(array, len(masks), axis=0) for array in batch)
     for array, default, is_own in zip(hybrids, baseline, np.hsplit(masks, [40]), strict=False):
         np.copyto(array, default, where=~np.tile(is_own, (3, 1)))
-    expected = predictor.compute_logits(hybrids, None).reshape(3, -1)
+    expected = predictor.compute_logits(hybrids, None).reshape(3, -1, 1)
     assert len(np.unique(expected)) > 10
     scorer = CoalitionScorer(predictor, baseline, masks)
     for coalitions in range(len(masks)), range(101, 300):

@@ -3,10 +3,8 @@
 import sys
 from contextlib import nullcontext
 from pathlib import Path
-from types import SimpleNamespace
 from typing import TYPE_CHECKING, Annotated
 
-from msgspec.structs import asdict, replace
 from typer import Argument, Option
 
 from exactring.cli import options, run_options
@@ -28,12 +26,12 @@ from exactring.cli.data_commands import (
     parse_filters,
     parse_row_range,
 )
-from exactring.cli.output import print_json, print_result, print_table
+from exactring.cli.metric_tables import print_metrics
+from exactring.cli.output import print_json, print_result
 from exactring.errors import ExactringError, MismatchError
 
 if TYPE_CHECKING:
     from exactring.replay.result import ReplayResult
-    from exactring.scoring.metrics import Metrics
 
 BundleArgument = Annotated[Path, Argument(metavar="BUNDLE", help="The output of `export`.")]
 InputsArgument = Annotated[
@@ -221,10 +219,12 @@ def run_evaluate(
         str | None,
         Option("--against", metavar="RUN", help="Also the differences from this run's model."),
     ] = None,
-    against_column: Annotated[
-        str | None,
+    against_columns: Annotated[
+        list[str] | None,
         Option(
-            "--against-column", metavar="COLUMN", help="The same for probabilities in the input."
+            "--against-column",
+            metavar="[TARGET=]COLUMN",
+            help="The same for probabilities in the input; repeatable for several targets.",
         ),
     ] = None,
     conditions: Annotated[
@@ -260,7 +260,6 @@ def run_evaluate(
     from exactring.scoring.prediction import evaluate_model
     from exactring.scoring.requirements import check_requirements, parse_requirements
 
-    requirements = parse_requirements(conditions or (), (against, against_column) != (None, None))
     filters = list(parse_filters(exclude_value, exclude_file, exclude_range, removes_quotes=True))
     dialect = build_dialect(
         separator, decimal_mark, header_rows, encoding, column_names, footer_rows
@@ -271,6 +270,8 @@ def run_evaluate(
         if against is None
         else open_model(against, credentials, None, thread_count, scheduler) as other,
     ):
+        has_comparison = against is not None or bool(against_columns)
+        requirements = parse_requirements(conditions or (), has_comparison, model.targets)
         metrics, _ = evaluate_model(
             model,
             select_snapshot(inputs, snapshot),
@@ -280,30 +281,13 @@ def run_evaluate(
             weighted=is_weighted,
             by=segment_columns,
             against=other,
-            against_column=against_column,
+            against_column=against_columns or None,
             excluded_filters=filters,
             excluded_rows=[parse_row_range(text) for text in exclude_rows or ()],
             scheduler=scheduler,
         )
-    (print_json if as_json else _print_metrics)(metrics)
+    (print_json if as_json else print_metrics)(metrics)
     check_requirements(requirements, metrics)
-
-
-def _print_metrics(metrics: "Metrics") -> None:
-    print_result(replace(metrics, segments=(), differences={}), as_json=False)
-    fields = "metric", "against", "difference", "low", "high"
-    if metrics.differences:
-        items = metrics.differences.items()
-        print_table([SimpleNamespace(metric=name, **asdict(item)) for name, item in items], fields)
-    if metrics.segments:
-        names = "column", "value", "row_count", "observed_rate", "predicted_rate", "auc", "log_loss"
-        print_table(metrics.segments, names)
-    if rows := [
-        SimpleNamespace(column=segment.column, value=segment.value, metric=name, **asdict(item))
-        for segment in metrics.segments
-        for name, item in segment.differences.items()
-    ]:
-        print_table(rows, ("column", "value", *fields))
 
 
 def run_predict(
@@ -333,7 +317,7 @@ def run_predict(
     credentials: options.CredentialsOption = None,
     as_json: options.JsonOption = False,
 ) -> None:
-    """Write one bit-exact probability per row, in input order."""
+    """Write the bit-exact probability, or the prediction of each target, for each row in order."""
     from exactring.scoring.loaded_model import open_model
     from exactring.scoring.prediction_files import write_predictions
 

@@ -6,16 +6,19 @@ All arithmetic is on integers, so the values depend only on the weights and the 
 import hashlib
 import itertools
 import math
+from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
+from exactring.datasets.manifest import Target
 from exactring.job.arrays import Batch, Int64Array
 from exactring.kernels.threads import ThreadPool
 from exactring.numerics.model.inference import Predictor
 from exactring.scoring.baseline import Baseline
 from exactring.scoring.coalition_logits import CoalitionScorer
+from exactring.scoring.target_outputs import compute_prediction_logits
 
 MAX_EXACT_COLUMN_COUNT = 7  # up to here, all coalitions cost at most twice the sampled ones
 PERMUTATION_PAIR_COUNT = 4
@@ -38,8 +41,10 @@ class _Coalitions(NamedTuple):
 class Explainer:
     """Attributes logits to the numeric and then the categorical columns. Thread-safe."""
 
-    def __init__(self, predictor: Predictor, baseline: Baseline) -> None:
-        column_count = len(baseline.mean_effects)
+    def __init__(
+        self, predictor: Predictor, baseline: Baseline, targets: Sequence[Target] = ()
+    ) -> None:
+        column_count, self._targets = baseline.mean_effects.shape[1], targets
         is_exact = column_count <= MAX_EXACT_COLUMN_COUNT
         self._coalitions = (_list_coalitions if is_exact else _sample_coalitions)(column_count)
         self._scorer = CoalitionScorer(predictor, baseline.row, self._coalitions.masks)
@@ -50,12 +55,16 @@ class Explainer:
         self._offsets = baseline.mean_effects * self.denominator
 
     def compute_attributions(self, batch: Batch, pool: ThreadPool) -> Int64Array:
-        """Return value minus mean effect by row and column, in logit units times denominator."""
+        """Return value minus mean effect by row, target and column.
+
+        The unit is that of a logit, divided by denominator.
+        """
         masks, before, after, weights = self._coalitions
         row_count, coalition_count = len(batch.levels), len(masks)
-        attributions = np.empty((row_count, masks.shape[1]), np.int64)
+        attributions = np.empty((row_count, *self._offsets.shape), np.int64)
+        target_count = len(self._offsets)
         limits = (
-            _TASK_LOGIT_COUNT // coalition_count,
+            _TASK_LOGIT_COUNT // (coalition_count * target_count),
             _TASK_PRODUCT_COUNT // self._row_product_count,
         )
         task_row_count = max(1, min(limits))
@@ -70,23 +79,29 @@ class Explainer:
         def run_task(task_index: int) -> None:
             rows = slice(task_index * task_row_count, (task_index + 1) * task_row_count)
             own_rows = Batch._make(array[rows] for array in batch)
-            logits = np.empty((len(own_rows.levels), coalition_count), np.int64)
+            logits = np.empty((len(own_rows.levels), coalition_count, target_count), np.int32)
 
             def score_part(index: int) -> None:
                 start, stop = parts[index]
                 logits[:, start:stop] = self._scorer.compute_logits(own_rows, range(start, stop))
 
             pool.run_tasks(score_part, len(parts))
-            attributions[rows] = ((logits[:, after] - logits[:, before]) * weights).sum(axis=1)
+            logits = compute_prediction_logits(self._targets, logits)
+            values = logits.transpose(0, 2, 1).astype(np.int64, order="C")
+            attributions[rows] = ((values[..., after] - values[..., before]) * weights).sum(axis=2)
 
         pool.run_tasks(run_task, -(-row_count // task_row_count))
         return attributions - self._offsets
 
 
 def select_reasons(attributions: Int64Array, reason_count: int) -> Int64Array:
-    """Return each row's columns with the largest positive values, padded with NO_REASON."""
-    columns = np.argsort(-attributions, axis=1, kind="stable")[:, :reason_count]
-    return np.where(np.take_along_axis(attributions, columns, axis=1) > 0, columns, NO_REASON)
+    """Return by row the columns with the largest positive values, for each target in turn.
+
+    A target with fewer than reason_count is padded with NO_REASON.
+    """
+    columns = np.argsort(-attributions, axis=-1, kind="stable")[..., :reason_count]
+    reasons = np.where(np.take_along_axis(attributions, columns, axis=-1) > 0, columns, NO_REASON)
+    return reasons.reshape(len(reasons), math.prod(reasons.shape[1:]))
 
 
 def _list_coalitions(column_count: int) -> _Coalitions:

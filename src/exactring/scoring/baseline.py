@@ -20,6 +20,7 @@ from exactring.job.layout import INT8_LIMIT
 from exactring.kernels.threads import ThreadPool
 from exactring.numerics.model.formats import LOGIT_FRACTION
 from exactring.numerics.model.inference import Predictor
+from exactring.scoring.target_outputs import compute_prediction_logits
 
 # An eighth in log odds. A smaller effect must not turn the typical value into a reason.
 MIN_MATERIAL_EFFECT = 1 << LOGIT_FRACTION - 3
@@ -27,7 +28,8 @@ MIN_MATERIAL_EFFECT = 1 << LOGIT_FRACTION - 3
 
 class Baseline(NamedTuple):
     row: Batch  # its values stand in for the columns outside a coalition
-    mean_effects: Int64Array  # by column: the logit of training's average value minus that of row
+    # By target and column: the logit of training's average value minus that of row
+    mean_effects: Int64Array
 
 
 class _KeyWeights(NamedTuple):
@@ -62,11 +64,11 @@ def build_baseline(
         )
     ]
     row.categories[0] = [item.typical_key for item in key_weights]
-    mean_effects = np.zeros(len(histograms.counts), np.int64)
+    mean_effects = np.zeros((predictor.layout.target_count, len(histograms.counts)), np.int64)
     for column, (values, weights) in enumerate([*level_weights, *(k[:2] for k in key_weights)]):
-        effects = _compute_effects(predictor, row, column, values, pool)
+        effects = _compute_effects(predictor, preprocessing, row, column, values, pool)
         # As Python integers, because the weights count all records.
-        mean_effects[column] = effects.astype(object) @ weights // int(weights.sum())
+        mean_effects[:, column] = effects.T.astype(object) @ weights // int(weights.sum())
     return Baseline(row, np.where(abs(mean_effects) < MIN_MATERIAL_EFFECT, 0, mean_effects))
 
 
@@ -100,13 +102,19 @@ def _find_typical_level(counts: Int64Array) -> int:
 
 
 def _compute_effects(
-    predictor: Predictor, row: Batch, column: int, values: Int64Array, pool: ThreadPool
+    predictor: Predictor,
+    preprocessing: Preprocessing,
+    row: Batch,
+    column: int,
+    values: Int64Array,
+    pool: ThreadPool,
 ) -> Int64Array:
-    """Return how much the logit of row changes if column has each of values."""
+    """Return by value and target how much the logit of row changes if column has that value."""
     rows = Batch._make(np.repeat(array, len(values) + 1, axis=0) for array in row)
     _get_column(rows, column)[1:] = values
-    logits = predictor.compute_logits(rows, pool).astype(np.int64)
-    effects: Int64Array = logits[1:] - logits[0]
+    logits = predictor.compute_logits(rows, pool).reshape(len(values) + 1, -1)
+    logits = compute_prediction_logits(preprocessing.targets or (), logits)
+    effects: Int64Array = logits[1:].astype(np.int64) - logits[0]
     return effects
 
 
@@ -137,9 +145,9 @@ def _estimate_baseline(
     # The second pass sees a column whose effect was hidden by other adverse values in the first.
     for column in (*range(column_count), *range(column_count)):
         values = np.concatenate([_get_column(item, column) for item in (present, missing)])
-        effects = _compute_effects(predictor, row, column, values, pool)
+        effects = _compute_effects(predictor, preprocessing, row, column, values, pool)[:, 0]
         _get_column(row, column)[:] = values[int(effects[0] - effects[1] >= MIN_MATERIAL_EFFECT)]
-    return Baseline(row, np.zeros(column_count, np.int64))
+    return Baseline(row, np.zeros((predictor.layout.target_count, column_count), np.int64))
 
 
 def find_median_level(levels: Sequence[int]) -> int:

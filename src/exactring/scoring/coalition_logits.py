@@ -59,7 +59,7 @@ class CoalitionScorer:
         self._steps = np.stack([abs(changes).argmax(axis=1), changes.sum(axis=1)], axis=1)
 
     def compute_logits(self, batch: Batch, coalitions: range) -> Int32Array:
-        """Return the logits by row and coalition. Thread-safe."""
+        """Return the logits by row, coalition and target. Thread-safe."""
         block_count = -(-len(coalitions) // self._network.max_block_rows)
         block = np.empty((-(-len(coalitions) // block_count), 0), np.int8)
         logits = np.empty((len(batch.levels), len(coalitions), self._layout.target_count), np.int32)
@@ -69,7 +69,7 @@ class CoalitionScorer:
         activations, counts = self._allocate_block(len(block), self._layout.layer_count)
         arguments = *first_layer, *inputs, parts, block, activations, counts, logits
         _score_coalitions(self._network, *arguments)
-        return logits[:, :, 0] if self._layout.target_count == 1 else logits
+        return logits
 
     def _allocate_block(self, row_count: int, layer_count: int) -> list[np.ndarray]:
         shape = layer_count, round_up(row_count, TILE_ROWS), self._network.row_stride

@@ -5,6 +5,7 @@ The variance of the two models' terms' differences gives the interval. journal/c
 its measured coverage.
 """
 
+import itertools
 import math
 from collections.abc import Callable, Iterator
 from statistics import NormalDist
@@ -15,10 +16,10 @@ from exactring.errors import InputError
 from exactring.ingest.fit.diagnosis import build_scoring_error
 from exactring.ingest.sources.chunk import CellError, Column
 from exactring.ingest.values.numbers import parse_numbers
-from exactring.job.arrays import Bytes, Int32Array, Int64Array
+from exactring.job.arrays import Int32Array, Int64Array
 from exactring.numerics.model.formats import LOGIT_LIMIT
 from exactring.numerics.model.inference import compute_probabilities
-from exactring.scoring.metrics import Difference, Float64Array
+from exactring.scoring.metrics import Difference, Float64Array, ScoreHistogram
 
 CONFIDENCE_LEVEL = 0.95
 
@@ -43,7 +44,9 @@ class PairHistogram:
         self._parts: list[Int64Array] = [np.empty((3, 0), np.int64)]
         self._pending_count, self._is_rounded = 0, is_rounded
 
-    def add_rows(self, probabilities: Float64Array, labels: Bytes, weights: Int32Array) -> None:
+    def add_rows(
+        self, probabilities: Float64Array, labels: np.ndarray, weights: Int32Array
+    ) -> None:
         """probabilities has one row for the evaluated model, and one for the other."""
         scores = np.searchsorted(_MIDPOINTS, probabilities)
         is_other = _PROBABILITIES[scores[1]] != probabilities[1]
@@ -53,7 +56,8 @@ class PairHistogram:
         self.add_counts(np.stack([cells, weights, weights.astype(np.int64) ** 2]))
 
     def export_counts(self) -> Int64Array:
-        self._merge_parts()
+        if self._pending_count or self._parts[0].size:
+            self._merge_parts()
         return self._parts[0]
 
     def add_counts(self, part: Int64Array) -> None:
@@ -63,22 +67,7 @@ class PairHistogram:
             self._merge_parts()
 
     def compute_differences(self) -> dict[str, Difference]:
-        """Return the differences by metric. With one class, there is no AUC or KS statistic."""
-        self._merge_parts()
-        cells, *sums = self._parts[0][:, self._parts[0][1] > 0]
-        weights, squares = np.array(sums, np.float64)
-        labels, *scores = np.unravel_index(cells, _CELL_SHAPE)
-        classes, everything = [labels == 0, labels == 1], [np.ones(len(cells), np.bool_)]
-        terms = [dict(_compute_terms(_decode_scores(item), labels, weights)) for item in scores]
-        differences = {}
-        for name, own_terms in terms[0].items():
-            strata = classes if name in ("auc", "ks_statistic") else everything
-            against = _estimate_sum(terms[1][name], weights, squares, strata)[0]
-            value, variance = _estimate_sum(own_terms - terms[1][name], weights, squares, strata)
-            margin = _QUANTILE * math.sqrt(variance)
-            low, high = (value - margin, value + margin) if math.isfinite(margin) else (None, None)
-            differences[name] = Difference(against=against, difference=value, low=low, high=high)
-        return differences
+        return compare_cells(*self.export_counts())
 
     def _merge_parts(self) -> None:
         table = np.concatenate(self._parts, axis=1)
@@ -91,18 +80,73 @@ class PairHistogram:
         self._pending_count = 0
 
 
+class RowGroup:
+    """The rows of one binary outcome, with the model's score and optionally another."""
+
+    def __init__(self, is_rounded: Callable[[], bool]) -> None:
+        self.histogram, self._pairs = ScoreHistogram(), PairHistogram(is_rounded)
+
+    @property
+    def row_count(self) -> int:
+        return self.histogram.row_count
+
+    def add_rows(self, scores: Float64Array, labels: np.ndarray, weights: Int32Array) -> None:
+        self.histogram.add_rows(scores[0], labels, weights)
+        if len(scores) > 1:
+            self._pairs.add_rows(scores, labels, weights)
+
+    def export_counts(self) -> list[np.ndarray]:
+        return [self._pairs.export_counts(), *self.histogram.export_counts()]
+
+    def add_counts(self, arrays: Iterator[np.ndarray]) -> None:
+        if (pairs := next(arrays)).size:
+            self._pairs.add_counts(pairs)
+        self.histogram.add_counts(*itertools.islice(arrays, 3))
+
+    def compute_differences(self) -> dict[str, Difference]:
+        return self._pairs.compute_differences()
+
+
+def compare_cells(
+    cells: Int64Array, weights: np.ndarray, squares: np.ndarray
+) -> dict[str, Difference]:
+    """Return the differences by metric. With one class, there is no AUC or KS statistic.
+
+    The arguments are the rows of PairHistogram.export_counts. A cell may be repeated.
+    """
+    if not (is_used := weights > 0).any():
+        return {}
+    weights, squares = np.array([weights[is_used], squares[is_used]], np.float64)
+    labels, *scores = np.unravel_index(cells[is_used], _CELL_SHAPE)
+    classes, everything = [labels == 0, labels == 1], [np.ones(len(labels), np.bool_)]
+    terms = [dict(_compute_terms(_decode_scores(item), labels, weights)) for item in scores]
+    differences = {}
+    for name, own_terms in terms[0].items():
+        strata = classes if name in ("auc", "ks_statistic") else everything
+        against = _estimate_sum(terms[1][name], weights, squares, strata)[0]
+        estimate = _estimate_sum(own_terms - terms[1][name], weights, squares, strata)
+        differences[name] = build_difference(against, *estimate)
+    return differences
+
+
+def build_difference(against: float, value: float, variance: float) -> Difference:
+    margin = _QUANTILE * math.sqrt(variance)
+    low, high = (value - margin, value + margin) if math.isfinite(margin) else (None, None)
+    return Difference(against=against, difference=value, low=low, high=high)
+
+
 def _decode_scores(codes: Int64Array) -> Float64Array:
     probabilities, is_other = _PROBABILITIES.take(codes, mode="clip"), codes >= len(_PROBABILITIES)
     probabilities[is_other] = 1 / (1 + np.exp((_CODE_OFFSET - codes[is_other]) / _CODE_SCALE))
     return probabilities
 
 
-def parse_scores(column: Column) -> Float64Array:
-    """Return the probabilities of --against-column."""
+def parse_scores(column: Column, is_masked: np.ndarray | bool = False) -> Float64Array:
+    """Return the probabilities of --against-column. Any number passes in a row that is_masked."""
     try:
         values = parse_numbers(column).astype(np.float64)
         problem = "but --against-column needs a probability from 0 to 1"
-        column.refuse_rows(~((values >= 0) & (values <= 1)), problem)
+        column.refuse_rows(~((values >= 0) & (values <= 1) | is_masked), problem)
     except CellError as error:
         raise build_scoring_error(error) from error
     return values
@@ -141,7 +185,9 @@ def _estimate_sum(
         # n (n - 1) for n rows of weight 1
         divisor = total**2 - math.fsum(squares[mask])
         deviations = math.fsum(squares[mask] * (terms[mask] - mean) ** 2)
-        value, variance = value + mean, variance + (deviations / divisor if divisor else math.inf)
+        is_defined = divisor > _EPSILON * total**2
+        value += mean
+        variance += deviations / divisor if is_defined else math.inf
     return value, variance
 
 
@@ -173,7 +219,8 @@ class ScoreStream:
     def _fill_buffer(self, row_count: int) -> bool:
         try:
             while len(self._buffer) < row_count:
-                self._buffer = np.concatenate([self._buffer, next(self._parts)])
+                part = next(self._parts)
+                self._buffer = np.concatenate([self._buffer, part]) if len(self._buffer) else part
         except StopIteration:
             return False
         except InputError as error:

@@ -2,65 +2,63 @@
 
 import itertools
 import json
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Sequence
 
 import numpy as np
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
+from exactring.datasets.manifest import Target
 from exactring.ingest.sources.chunk import Column
-from exactring.job.arrays import Bytes, Int32Array
-from exactring.scoring.comparison import MAX_EXACT_ROW_COUNT, PairHistogram
-from exactring.scoring.metrics import Difference, Evaluation, Float64Array, ScoreHistogram
+from exactring.job.arrays import Int32Array
+from exactring.scoring.comparison import MAX_EXACT_ROW_COUNT, RowGroup
+from exactring.scoring.metrics import (
+    Curves,
+    Evaluation,
+    Float64Array,
+    Metrics,
+    TargetMetrics,
+    TargetSegment,
+    check_row_totals,
+)
 from exactring.scoring.segments import SegmentColumns, SegmentTable
-
-
-class _RowGroup:
-    def __init__(self, is_rounded: Callable[[], bool]) -> None:
-        self.histogram, self._is_rounded = ScoreHistogram(), is_rounded
-        self._pairs: PairHistogram | None = None
-
-    def add_rows(self, probabilities: Float64Array, labels: Bytes, weights: Int32Array) -> None:
-        self.histogram.add_rows(probabilities[0], labels, weights)
-        if len(probabilities) > 1:
-            self._pairs = self._pairs or PairHistogram(self._is_rounded)
-            self._pairs.add_rows(probabilities, labels, weights)
-
-    def export_counts(self) -> list[np.ndarray]:
-        pairs = self._pairs.export_counts() if self._pairs else np.empty((3, 0), np.int64)
-        return [pairs, *self.histogram.export_counts()]
-
-    def add_counts(self, arrays: Iterator[np.ndarray]) -> None:
-        if (pairs := next(arrays)).size:
-            self._pairs = self._pairs or PairHistogram(self._is_rounded)
-            self._pairs.add_counts(pairs)
-        self.histogram.add_counts(*itertools.islice(arrays, 3))
-
-    def compute_differences(self) -> dict[str, Difference]:
-        return self._pairs.compute_differences() if self._pairs else {}
+from exactring.scoring.target_metrics import TargetRows
+from exactring.scoring.target_outputs import select_plotted_targets
 
 
 class Evaluator:
     """Collects scored rows. by names the columns whose values are segments.
 
-    input_row_count is that of the whole input, if this evaluator receives only a part.
+    targets is empty for one binary label. input_row_count is that of the whole input, if this
+    evaluator receives only a part.
     """
 
-    def __init__(self, by: SegmentColumns, input_row_count: int = 0) -> None:
+    def __init__(
+        self, targets: Sequence[Target], by: SegmentColumns = None, input_row_count: int = 0
+    ) -> None:
         def is_rounded() -> bool:
-            return max(input_row_count, self._overall.histogram.row_count) > MAX_EXACT_ROW_COUNT
+            return max(input_row_count, self._overall.row_count) > MAX_EXACT_ROW_COUNT
 
-        self._overall: _RowGroup = _RowGroup(is_rounded)
-        self._segments = SegmentTable(by, lambda: _RowGroup(is_rounded))
+        def create_group() -> RowGroup | TargetRows:
+            return TargetRows(targets, is_rounded) if targets else RowGroup(is_rounded)
+
+        self._targets = targets
+        self._overall: RowGroup | TargetRows = create_group()
+        self._segments = SegmentTable(by, create_group)
         self.column_names = self._segments.column_names
 
     def add_rows(
         self,
         columns: Sequence[Column],
         scores: Sequence[Float64Array],
-        labels: Bytes,
+        labels: np.ndarray,
         weights: Int32Array,
     ) -> None:
-        """columns are those of column_names. scores has the model's, and optionally another's."""
+        """columns are those of column_names.
+
+        scores has the result of Scorer.score_batch, and optionally another model's predictions.
+        """
+        if not len(labels):  # all rows of a chunk are excluded
+            return
         probabilities = np.stack(scores)
         self._overall.add_rows(probabilities, labels, weights)
         for group, rows in self._segments.split_rows(columns):
@@ -84,6 +82,8 @@ class Evaluator:
 
     def compute_evaluation(self, step: int, weights_hash: str) -> Evaluation:
         """Segments whose weight is 0 are left out."""
+        if isinstance(self._overall, TargetRows):
+            return self._evaluate_targets(self._overall, step, weights_hash)
         metrics, curves = self._overall.histogram.compute_evaluation(step, weights_hash)
         segments = tuple(
             replace(
@@ -91,7 +91,36 @@ class Evaluator:
                 differences=group.compute_differences(),
             )
             for name, value, group in self._segments.list_segments()
-            if group.histogram.total_weight
+            if isinstance(group, RowGroup) and group.histogram.total_weight
         )
         differences = self._overall.compute_differences()
         return Evaluation(replace(metrics, segments=segments, differences=differences), curves)
+
+    def _evaluate_targets(self, overall: TargetRows, step: int, weights_hash: str) -> Evaluation:
+        check_row_totals(overall.row_count, overall.total_weight)
+        segments: list[list[TargetSegment]] = [[] for _ in self._targets]
+        for name, value, group in self._segments.list_segments():
+            if isinstance(group, TargetRows) and group.total_weight:
+                for items, (scores, _) in zip(segments, group.summarize_targets(), strict=True):
+                    if scores.row_count:
+                        items.append(TargetSegment(**asdict(scores), column=name, value=value))
+        summaries = list(overall.summarize_targets())
+        metrics = Metrics(
+            auc=None,
+            log_loss=overall.compute_log_loss(),
+            brier_score=None,
+            ks_statistic=None,
+            row_count=overall.row_count,
+            positive_count=None,
+            step=step,
+            weights_hash=weights_hash,
+            targets={
+                target.name: TargetMetrics(**asdict(scores), kind=target.kind, segments=(*items,))
+                for target, (scores, _), items in zip(
+                    self._targets, summaries, segments, strict=True
+                )
+            },
+        )
+        indices = select_plotted_targets(self._targets)
+        curves = {self._targets[index].name: summaries[index][1] for index in indices}
+        return Evaluation(metrics, Curves([], [], targets=curves))

@@ -1,6 +1,7 @@
 """The saved model in float32, for other runtimes (docs/reference/float-export.md)."""
 
 import json
+from collections.abc import Sequence
 from pathlib import Path
 
 import msgspec
@@ -8,6 +9,7 @@ import numpy as np
 import safetensors.numpy
 from numpy.typing import NDArray
 
+from exactring.datasets.manifest import Target
 from exactring.errors import InputError
 from exactring.job.layout import ACTIVATION_FRACTION, INPUT_FRACTION, Layout
 from exactring.numerics.model.formats import describe_hidden_layers
@@ -17,7 +19,7 @@ from exactring.saved_state.sources import Step, open_saved_run
 from exactring.scoring.loaded_model import require_dataset_hash
 from exactring.scoring.metrics import Float64Array
 from exactring.scoring.raw_columns import RawColumns, read_raw_columns
-from exactring.scoring.saved_model import SavedModel, load_model
+from exactring.scoring.saved_model import SavedModel, load_model, read_targets
 from exactring.system.files import hash_file
 
 Float32Array = NDArray[np.float32]
@@ -45,19 +47,22 @@ def export_float_model(
     source, raw_columns = open_saved_run(run, credentials, step), None
     model = load_model(source)
     tensors, metadata = convert_tensors(model), _describe_model(model)
+    if targets := read_targets(source, model.job):
+        metadata |= {"format_version": 3, "targets": list(map(_describe_target, targets))}
     if has_raw_columns:
         dataset_hash = require_dataset_hash(model.job)
         with source.open_preprocessing(model.job) as directory:
             raw_columns = read_raw_columns(directory, dataset_hash)
         metadata["are_keys_hashed"] = raw_columns.are_keys_hashed
     if output_path.suffix.lower() == ".onnx":
-        content = _encode_onnx(model, tensors, metadata, raw_columns)
+        content = _encode_onnx(model, tensors, metadata, raw_columns, targets)
     else:
-        if model.layout.level_tensors:
-            # The shapes can equal those of format 1, whose readers would then compute wrong
-            # probabilities. Another name makes them fail.
+        if model.layout.level_tensors or targets:
+            # The shapes can equal those of an earlier format, whose readers would then compute
+            # wrong probabilities. Another name makes them fail.
+            name = "targets" if targets else "logit"
             for kind in ("weight", "bias"):
-                tensors[f"logit.{kind}"] = tensors.pop(f"output.{kind}")
+                tensors[f"{name}.{kind}"] = tensors.pop(f"output.{kind}")
         # One key, because the library writes several in an order that varies between runs.
         content = safetensors.numpy.save(tensors, {"exactring": json.dumps(metadata)})
     with write_output_file(output_path) as file:
@@ -108,15 +113,23 @@ def _describe_model(model: SavedModel) -> dict[str, object]:
     }
 
 
+def _describe_target(target: Target) -> dict[str, object]:
+    fields: dict[str, object] = {"name": target.name, "kind": target.kind}
+    return fields | (
+        {"event": target.event, "horizon": target.interval[1]} if target.interval else {}
+    )
+
+
 def _encode_onnx(
     model: SavedModel,
     tensors: dict[str, Float32Array],
     metadata: dict[str, object],
     raw_columns: RawColumns | None,
+    targets: Sequence[Target],
 ) -> bytes:
     try:
         from exactring.scoring.onnx_graph import encode_onnx_model
     except ModuleNotFoundError as error:
         raise InputError(f"ONNX export needs `pip install onnx`: {error}") from error
     properties = {"exactring": json.dumps(metadata)}
-    return encode_onnx_model(model.job, model.layout, tensors, properties, raw_columns)
+    return encode_onnx_model(model.job, model.layout, tensors, properties, raw_columns, targets)

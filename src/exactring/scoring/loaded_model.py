@@ -2,11 +2,12 @@
 
 import logging
 from collections import deque
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from contextlib import contextmanager
 from pathlib import Path
 from typing import Any, NamedTuple, Self
 
+import numpy as np
 import pyarrow as pa
 
 from exactring.cluster.run_reader import is_url
@@ -28,13 +29,12 @@ from exactring.scoring.attribution import NO_REASON, Explainer, select_reasons
 from exactring.scoring.baseline import build_baseline
 from exactring.scoring.metrics import Float64Array
 from exactring.scoring.saved_model import SavedModel, Scorer, quantize_snapshot
+from exactring.scoring.target_outputs import compute_predictions, list_prediction_names
 from exactring.scoring.training_files import are_training_files, is_known_partition
 from exactring.storage.ledger.entry import LedgerEntry
 from exactring.system.background import ThreadExecutor
 
-PROBABILITY_COLUMN = "probability"
-
-ScoredRows = tuple[EncodedRows, Float64Array]
+ScoredRows = tuple[EncodedRows, Float64Array]  # with the result of Scorer.score_batch
 
 _logger = logging.getLogger(__name__)
 
@@ -66,6 +66,9 @@ class ModelPackage:
         package = source.read_package()
         self.package_hash, self._training_files = hash_package(package), package.training_files
         self.preprocessing = self.encoder.profile.preprocessing
+        self.targets = self.preprocessing.targets or ()  # empty for one binary label
+        self.target_names = [item.name for item in self.targets] or [self.preprocessing.label]
+        self.prediction_names = list_prediction_names(self.targets)
         self.training_histograms = self.encoder.profile.histograms
         self.split_histograms = self.encoder.profile.split_histograms
 
@@ -90,8 +93,17 @@ class ModelPackage:
             raise InputError(
                 f"--reasons {reason_count} exceeds the model's {feature_count} input columns"
             )
-        reasons = [(f"reason_{index + 1}", pa.string()) for index in range(reason_count)]
-        return pa.schema([(PROBABILITY_COLUMN, pa.float64()), *reasons])
+        reasons = [
+            (f"{prefix}_{index + 1}", pa.string())
+            for prefix in [f"reason_{target.name}" for target in self.targets] or ["reason"]
+            for index in range(reason_count)
+        ]
+        return pa.schema([*((name, pa.float64()) for name in self.prediction_names), *reasons])
+
+    def join_predictions(self, parts: Iterable[Float64Array]) -> Float64Array:
+        """Return the predictions for the probabilities of parts, in one array."""
+        empty = np.empty((0, len(self.targets)) if self.targets else 0)
+        return np.concatenate([empty, *(compute_predictions(self.targets, x) for x in parts)])
 
     def build_output_options(
         self, key_names: Sequence[str], reason_count: int, **options: Any
@@ -184,7 +196,7 @@ class LoadedModel(ModelPackage):
         return rows, self._scorer.score_batch(rows.batch)
 
     def tabulate_scores(self, rows: ScoredRows, reason_count: int) -> tuple[list[Column], pa.Table]:
-        """Return the key columns, and the table of probabilities and reason_count reasons."""
+        """Return the key columns, and the table of predictions and reason_count reasons."""
         (batch, columns), probabilities = rows
         key_count, reasons = len(columns), []
         if reason_count:
@@ -194,14 +206,15 @@ class LoadedModel(ModelPackage):
             for indices in select_reasons(attributions, reason_count).T:
                 reasons.append(spellings.take(pa.array(indices, mask=indices == NO_REASON)))
         schema = self.describe_output(reason_count)
-        return columns[:key_count], pa.table([probabilities, *reasons], schema=schema)
+        predictions = np.atleast_2d(compute_predictions(self.targets, probabilities).T)
+        return columns[:key_count], pa.table([*predictions, *reasons], schema=schema)
 
     def _get_explainer(self) -> Explainer:
         """Without a lock, which a fork could leave held: racing threads build equal explainers."""
         if self._explainer is None:
             predictor, pool = self._scorer.predictor, self._scorer.pool
             baseline = build_baseline(predictor, self.preprocessing, self.training_histograms, pool)
-            self._explainer = Explainer(predictor, baseline)
+            self._explainer = Explainer(predictor, baseline, self.targets)
         return self._explainer
 
 

@@ -26,10 +26,10 @@ RISK_BAND_LIMITS = (0, 0.001, 0.0025, 0.005, 0.01, 0.02, 0.05, 0.1, 0.2, 0.35, 0
 class Scores(msgspec.Struct, frozen=True, kw_only=True):
     auc: float | None  # None if only one class occurs
     log_loss: float
-    brier_score: float
+    brier_score: float | None  # this and positive_count are None only beside Metrics.targets
     ks_statistic: float | None
     row_count: int
-    positive_count: int
+    positive_count: int | None
 
 
 class Difference(msgspec.Struct, frozen=True, kw_only=True):
@@ -49,9 +49,37 @@ class Segment(Scores, frozen=True, kw_only=True, omit_defaults=True):
     differences: dict[str, Difference] = {}
 
 
+class TargetScores(msgspec.Struct, frozen=True, kw_only=True):
+    """None is a metric that the target's kind does not have, or that its rows do not define."""
+
+    row_count: int  # of the rows in which the target, or a hazard's outcome, is known
+    positive_count: int | None = None
+    observed_rate: float | None = None
+    predicted_rate: float | None = None
+    auc: float | None = None
+    log_loss: float | None = None
+    brier_score: float | None = None
+    ks_statistic: float | None = None
+    squared_error: float | None = None  # this and r_squared: only of a fraction
+    r_squared: float | None = None
+    differences: dict[str, Difference] = {}
+
+
+class TargetSegment(TargetScores, frozen=True, kw_only=True):
+    column: str
+    value: str | None
+
+
+class TargetMetrics(TargetScores, frozen=True, kw_only=True):
+    kind: str
+    segments: tuple[TargetSegment, ...] = ()
+
+
 class Metrics(Scores, frozen=True, kw_only=True, omit_defaults=True):
     step: int
     weights_hash: str
+    # Of a model with a target matrix. Scores then has only row_count, and the summed log_loss.
+    targets: dict[str, TargetMetrics] = {}
     segments: tuple[Segment, ...] = ()  # only with `evaluate --by`
     against_step: int | None = None  # this and the following: only with `evaluate --against`
     against_weights_hash: str | None = None
@@ -69,10 +97,14 @@ class RiskBand(msgspec.Struct, frozen=True, array_like=True):
     predicted_rate: float
 
 
-class Curves(msgspec.Struct, frozen=True):
+class Curves(msgspec.Struct, frozen=True, omit_defaults=True):
     roc: list[tuple[float, float]]  # false and true positive rate
     calibration: list[tuple[float, float]]  # mean probability and positive rate of a quantile bin
     risk_bands: tuple[RiskBand, ...] = ()  # those that have rows
+    targets: dict[str, "Curves"] = {}  # of select_plotted_targets, instead of the fields above
+
+
+NO_CURVES = Curves([], [])
 
 
 class Evaluation(NamedTuple):
@@ -105,7 +137,7 @@ class ScoreHistogram:
 
     def add_counts(self, values: Float64Array, added: np.ndarray, row_counts: np.ndarray) -> None:
         merged = np.union1d(self._probabilities, values)
-        totals = np.zeros((2, merged.size), np.int64)
+        totals = np.zeros((2, merged.size), added.dtype)
         totals[:, np.searchsorted(merged, self._probabilities)] = self._totals
         totals[:, np.searchsorted(merged, values)] += added
         self._probabilities, self._totals = merged, totals
@@ -113,34 +145,34 @@ class ScoreHistogram:
         self._positive_count += int(row_counts[1])
 
     @property
-    def total_weight(self) -> int:
-        return int(self._totals.sum())
+    def total_weight(self) -> float:
+        total: float = self._totals.sum().item()
+        return total
 
     def compute_evaluation(self, step: int, weights_hash: str) -> Evaluation:
         scores = msgspec.structs.asdict(self._compute_scores())
-        curves = Curves(
+        metrics = Metrics(**scores, step=step, weights_hash=weights_hash)
+        return Evaluation(metrics, self.compute_curves())
+
+    def compute_curves(self) -> Curves:
+        return Curves(
             _sample_roc(*self._compute_rates()),
             self._compute_calibration(),
             self._compute_risk_bands(),
         )
-        return Evaluation(Metrics(**scores, step=step, weights_hash=weights_hash), curves)
 
     def compute_segment(self, column: str, value: str | None) -> Segment:
         return Segment(
             **msgspec.structs.asdict(self._compute_scores()),
             column=column,
             value=value,
-            observed_rate=int(self._totals[1].sum()) / self.total_weight,
+            observed_rate=self._totals[1].sum().item() / self.total_weight,
             predicted_rate=math.fsum(self._totals.sum(axis=0) * self._probabilities)
             / self.total_weight,
         )
 
     def _compute_scores(self) -> Scores:
-        if self.row_count == 0:
-            raise InputError("the input has no row to evaluate")
-        total = self.total_weight
-        if total == 0:
-            raise InputError("every row of the input has weight 0")
+        check_row_totals(self.row_count, total := self.total_weight)
         p, (negatives, positives) = self._probabilities, self._totals
         false_rates, true_rates = self._compute_rates()
         has_both_classes = false_rates.size > 0
@@ -165,7 +197,7 @@ class ScoreHistogram:
         bins = (totals.cumsum() - totals) * CALIBRATION_BIN_COUNT // totals.sum()
         return [
             (round(predicted / total, 6), round(observed / total, 6))
-            for total, predicted, observed in self._sum_bins(bins)
+            for total, predicted, observed in self._sum_bins(bins.astype(np.int64))
             if total
         ]
 
@@ -185,6 +217,13 @@ class ScoreHistogram:
         parts = totals, totals * self._probabilities, self._totals[1]
         sums: list[list[float]] = np.transpose([np.bincount(bins, part) for part in parts]).tolist()
         return sums
+
+
+def check_row_totals(row_count: int, total_weight: float) -> None:
+    if row_count == 0:
+        raise InputError("the input has no row to evaluate")
+    if total_weight == 0:
+        raise InputError("every row of the input has weight 0")
 
 
 def _sample_roc(false_rates: Float64Array, true_rates: Float64Array) -> list[tuple[float, float]]:

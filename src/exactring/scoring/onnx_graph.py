@@ -1,12 +1,13 @@
 """The forward pass of numerics.md as a float32 ONNX graph. Needs the `onnx` extra."""
 
+from collections.abc import Sequence
 from typing import Any
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 from onnx import NodeProto, TensorProto, ValueInfoProto, helper, numpy_helper
 
-from exactring.datasets.manifest import OTHER_CATEGORY, NumericColumn
+from exactring.datasets.manifest import OTHER_CATEGORY, NumericColumn, Target
 from exactring.errors import InputError
 from exactring.job.arrays import MISSING_LEVEL
 from exactring.job.layout import ACTIVATION_FRACTION, INPUT_FRACTION, LEVEL_COUNT, Layout
@@ -19,6 +20,7 @@ from exactring.numerics.model.formats import (
 )
 from exactring.numerics.model.inference import compute_probabilities
 from exactring.scoring.raw_columns import MissingRange, RawColumns
+from exactring.scoring.target_outputs import PROBABILITY_COLUMN, list_hazards, list_prediction_names
 
 OPSET_VERSION = 17
 ML_DOMAIN, ML_OPSET_VERSION = "ai.onnx.ml", 3
@@ -26,6 +28,7 @@ RAW_INPUT_PREFIX = "column:"  # keeps a column's name apart from those of the gr
 MAX_FILE_BYTES = (1 << 31) - (1 << 24)
 IR_VERSION = 8
 MAX_PARAMETER_COUNT = 500_000_000  # a protobuf message has at most 2 GiB
+_INCIDENCE_SCALE = 2.0**24  # all sums of its multiples are exact in float32
 _KEY_OVERHEAD_BYTES = 8  # the tags, the length and the category of a key in a LabelEncoder
 
 
@@ -61,6 +64,7 @@ def encode_onnx_model(
     tensors: dict[str, NDArray[np.float32]],
     metadata: dict[str, str],
     raw_columns: RawColumns | None = None,
+    targets: Sequence[Target] = (),
 ) -> bytes:
     """Return the file's content. tensors is emptied, so that its memory is released early.
 
@@ -84,10 +88,17 @@ def encode_onnx_model(
         _check_file_size(layout, raw_columns)
         inputs = _add_encoders(builder, raw_columns)
         opsets.append(helper.make_opsetid(ML_DOMAIN, ML_OPSET_VERSION))
-    _add_layers(builder, job, layout, _add_inputs(builder, job, layout))
-    output = helper.make_tensor_value_info("probability", TensorProto.FLOAT, ["rows"])
+    logits = _add_layers(builder, job, layout, _add_inputs(builder, job, layout))
+    if targets:
+        _add_predictions(builder, targets, logits)
+    else:
+        _add_probability(builder, job, logits)
+    outputs = [
+        helper.make_tensor_value_info(name, TensorProto.FLOAT, ["rows"])
+        for name in list_prediction_names(targets)
+    ]
     model = helper.make_model(
-        helper.make_graph(builder.nodes, "exactring", inputs, [output], builder.initializers),
+        helper.make_graph(builder.nodes, "exactring", inputs, outputs, builder.initializers),
         opset_imports=opsets,
         ir_version=IR_VERSION,
         producer_name="exactring",
@@ -192,21 +203,48 @@ def _add_inputs(builder: _GraphBuilder, job: Job, layout: Layout) -> str:
     return builder.add_node("Concat", *parts, axis=1)
 
 
-def _add_layers(builder: _GraphBuilder, job: Job, layout: Layout, values: str) -> None:
+def _add_layers(builder: _GraphBuilder, job: Job, layout: Layout, values: str) -> str:
     for index, layer in enumerate(describe_hidden_layers(job, layout)):
         totals = builder.add_layer(f"hidden.{index}", values)
         if layer.is_residual:
             totals = builder.add_node("Add", totals, values)
         values = builder.add_rounding(totals, ACTIVATION_FRACTION, 0, ACTIVATION_LIMIT)
     totals = builder.add_layer("output", values)
-    logits = builder.add_rounding(totals, LOGIT_FRACTION, -LOGIT_LIMIT, LOGIT_LIMIT)
+    return builder.add_rounding(totals, LOGIT_FRACTION, -LOGIT_LIMIT, LOGIT_LIMIT)
+
+
+def _add_probability(builder: _GraphBuilder, job: Job, logits: str) -> None:
     column = builder.add_node("Gather", logits, builder.add_constant(0, np.int64), axis=1)
-    if not job.model.monotonic:
-        builder.add_node("Sigmoid", column, output="probability")
-        return
-    # A runtime's sigmoid is an approximation, whose last bit can fall where the logit rises.
+    if job.model.monotonic:
+        _add_sigmoid_lookup(builder, column, PROBABILITY_COLUMN)
+    else:
+        builder.add_node("Sigmoid", column, output=PROBABILITY_COLUMN)
+
+
+def _add_sigmoid_lookup(builder: _GraphBuilder, logits: str, output: str = "") -> str:
+    """A runtime's sigmoid is an approximation, whose last bit can fall where the logit rises."""
     table = compute_probabilities(np.arange(-LOGIT_LIMIT, LOGIT_LIMIT + 1, dtype=np.int32))
-    scaled = builder.add_node("Mul", column, builder.add_constant(1 << LOGIT_FRACTION))
+    scaled = builder.add_node("Mul", logits, builder.add_constant(1 << LOGIT_FRACTION))
     shifted = builder.add_node("Add", scaled, builder.add_constant(LOGIT_LIMIT))
     indices = builder.add_node("Cast", shifted, to=TensorProto.INT64)
-    builder.add_node("Gather", builder.add_constant(table), indices, output="probability")
+    return builder.add_node("Gather", builder.add_constant(table), indices, output=output)
+
+
+def _add_predictions(builder: _GraphBuilder, targets: Sequence[Target], logits: str) -> None:
+    """Follow compute_predictions, at the resolution of float32."""
+    probabilities = _add_sigmoid_lookup(builder, logits)
+    values = [
+        builder.add_node("Gather", probabilities, builder.add_constant(index, np.int64), axis=1)
+        for index in range(len(targets))
+    ]
+    incidences: dict[str | None, str] = {}
+    survivors = scale = builder.add_constant(_INCIDENCE_SCALE) if list_hazards(targets) else ""
+    for index, target in list_hazards(targets):
+        events = builder.add_node("Round", builder.add_node("Mul", survivors, values[index]))
+        survivors = builder.add_node("Sub", survivors, events)
+        if target.event in incidences:
+            events = builder.add_node("Add", events, incidences[target.event])
+        incidences[target.event] = events
+        values[index] = builder.add_node("Div", events, scale)
+    for value, name in zip(values, list_prediction_names(targets), strict=True):
+        builder.add_node("Identity", value, output=name)

@@ -4,12 +4,13 @@ import functools
 import logging
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import nullcontext
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 import pyarrow as pa
 from msgspec.structs import replace
 
+from exactring.datasets.manifest import Target
 from exactring.engines.engine import LocalEngine
 from exactring.errors import InputError
 from exactring.ingest.encode.new_rows import ChunkEncoder, RowOptions
@@ -17,7 +18,14 @@ from exactring.ingest.keys.row_filter import build_row_filter
 from exactring.ingest.options import ColumnFilter, Dialect, convert_to_builtin, normalize_name
 from exactring.ingest.sources.listing import Inputs, list_sources
 from exactring.ingest.sources.worker_paths import locate_sources
-from exactring.scoring.comparison import ScoreStream, parse_scores
+from exactring.scoring.against import (
+    AgainstColumns,
+    match_columns,
+    match_targets,
+    read_column_scores,
+    select_model_scores,
+)
+from exactring.scoring.comparison import ScoreStream
 from exactring.scoring.evaluation import Evaluator
 from exactring.scoring.graph import MESSAGE_PREFIXES, ScoringGraph, open_scoring_engine
 from exactring.scoring.loaded_model import LoadedModel, ModelPackage, ScoredRows
@@ -39,7 +47,10 @@ class Model(LoadedModel):
         allow_unknown: Sequence[str] = (),
         missing_values: Sequence[str] = (),
     ) -> Float64Array:
-        """Return one probability for each row of inputs, in order. Thread-safe."""
+        """Return one probability for each row of inputs, in order. Thread-safe.
+
+        A model with targets returns a matrix, whose columns are prediction_names.
+        """
         parts = self.score_rows(
             inputs,
             with_labels=False,
@@ -47,7 +58,7 @@ class Model(LoadedModel):
             allow_unknown=allow_unknown,
             missing_values=missing_values,
         )
-        return np.concatenate([np.empty(0), *(probabilities for _, probabilities in parts)])
+        return self.join_predictions(probabilities for _, probabilities in parts)
 
     def predict_reasons(
         self,
@@ -58,7 +69,7 @@ class Model(LoadedModel):
         allow_unknown: Sequence[str] = (),
         missing_values: Sequence[str] = (),
     ) -> pa.Table:
-        """Return the columns probability and reason_1 to reason_K for each row. Thread-safe."""
+        """Return the columns of `predict --reasons` for each row. Thread-safe."""
         if reason_count < 1:
             raise InputError(f"reason_count = {reason_count} must be at least 1")
         schema = self.describe_output(reason_count)
@@ -83,15 +94,15 @@ class Model(LoadedModel):
         weighted: bool = False,
         by: SegmentColumns = None,
         against: "Model | None" = None,
-        against_column: str | None = None,
+        against_column: AgainstColumns = None,
         excluded_filters: Sequence[ColumnFilter] = (),
         excluded_rows: Sequence[tuple[int, int]] = (),
     ) -> Evaluation:
         """Return the metrics on labelled rows, and those for each value of each column in by.
 
         against adds the differences from that model, under this model's label and weights.
-        against_column does so for the probabilities in that column. The exclusions are those of
-        PrepareOptions.
+        against_column does so for the probabilities in that column, or in a column by target.
+        The exclusions are those of PrepareOptions.
         """
         return evaluate_model(
             self,
@@ -111,16 +122,16 @@ class Model(LoadedModel):
 def predict_probabilities(
     model: ModelPackage, inputs: Inputs, scheduler: str | None, **fields: Any
 ) -> Float64Array:
-    """Return one probability for each row. fields are those of RowOptions."""
+    """Return the result of Model.predict. fields are those of RowOptions."""
     sources, options = list_sources(inputs, _logger.warning), RowOptions(False, **fields)
     with open_scoring_engine([model], sources, scheduler) as engine:
         if engine is None:
             rows = model.load_weights().score_rows(sources, **options._asdict())
-            return np.concatenate([np.empty(0), *(probabilities for _, probabilities in rows)])
+            return model.join_predictions(probabilities for _, probabilities in rows)
         graph = ScoringGraph(engine, [(model, options)], sources)
         with graph.lock_temporary_directory("predict") as directory:
             parts = graph.run_tasks(_pack_probabilities, "predict", directory)
-    return np.concatenate([np.empty(0), *(x for part in parts for x in unpack_arrays(part))])
+    return model.join_predictions(x for part in parts for x in unpack_arrays(part))
 
 
 def _pack_probabilities(_task_name: str, streams: Sequence[Iterator[ScoredRows]]) -> bytes:
@@ -137,7 +148,7 @@ def evaluate_model(
     weighted: bool = False,
     by: SegmentColumns = None,
     against: ModelPackage | None = None,
-    against_column: str | None = None,
+    against_column: AgainstColumns = None,
     excluded_filters: Sequence[ColumnFilter] = (),
     excluded_rows: Sequence[tuple[int, int]] = (),
     scheduler: str | None = None,
@@ -147,8 +158,9 @@ def evaluate_model(
         raise InputError("weighted metrics need a run whose dataset was prepared with --weight")
     if against is not None and against_column is not None:
         raise InputError("--against and --against-column cannot be used together")
-    score_names = [] if against_column is None else [str(against_column)]
-    evaluator = Evaluator(convert_to_builtin(by))
+    score_columns = match_columns(model, against_column)
+    score_names = list(score_columns.values())
+    evaluator = Evaluator(model.targets, convert_to_builtin(by))
     allow_unknown, missing_values = map(convert_to_builtin, (allow_unknown, missing_values))
     sources = list_sources(inputs, _logger.warning)  # both models read these versions of the files
     options = RowOptions(
@@ -170,7 +182,14 @@ def evaluate_model(
             missing_values=_drop_foreign_names(missing_values, against, model, _get_column),
         )
         models.append((against, other_options))
-    count_scores = functools.partial(_count_scores, evaluator.column_names, weighted)
+    count_scores = _ScoreCounter(
+        model.targets,
+        evaluator.column_names,
+        weighted,
+        list(score_columns),
+        () if against is None else against.targets,
+        {} if against is None else match_targets(model, against),
+    ).count_scores
     with open_scoring_engine([item for item, _ in models], sources, scheduler) as engine:
         if any(exclusions := list(map(convert_to_builtin, (excluded_filters, excluded_rows)))):
             plan = ChunkEncoder(model.encoder, options).plan_input(
@@ -189,10 +208,11 @@ def evaluate_model(
             parts = [count_scores(0, "", streams)]
         else:
             graph = ScoringGraph(engine, models, sources)
-            with graph.lock_temporary_directory("evaluate") as directory:
+            settings = "evaluate", list(score_columns)
+            with graph.lock_temporary_directory(settings) as directory:
                 row_count = 0 if any(exclusions) else graph.min_row_count
                 parts = graph.run_tasks(
-                    functools.partial(count_scores, row_count), "evaluate", directory
+                    functools.partial(count_scores, row_count), settings, directory
                 )
     for part in parts:
         evaluator.add_counts(unpack_arrays(part))
@@ -201,29 +221,39 @@ def evaluate_model(
         metrics = replace(
             metrics, against_step=against.step, against_weights_hash=against.weights_hash
         )
+    if score_names:
+        metrics = replace(metrics, against_column=", ".join(score_names))
     return Evaluation(metrics, curves)
 
 
-def _count_scores(
-    by: SegmentColumns,
-    weighted: bool,
-    input_row_count: int,
-    _task_name: str,
-    streams: Sequence[Iterator[ScoredRows]],
-) -> bytes:
-    evaluator = Evaluator(by, input_row_count)
-    segment_count = len(evaluator.column_names)
-    others = [ScoreStream(probabilities for _, probabilities in item) for item in streams[1:]]
-    for (batch, columns), probabilities in streams[0]:
-        if len(probabilities) == 0:  # all rows of the chunk are excluded
-            continue
-        scores = [probabilities, *(item.take_scores(len(probabilities)) for item in others)]
-        scores += map(parse_scores, columns[segment_count:])
-        weights = batch.weights if weighted else np.ones_like(batch.weights)
-        evaluator.add_rows(columns[:segment_count], scores, batch.labels, weights)
-    for item in others:
-        item.check_end()
-    return pack_arrays(evaluator.export_counts())
+class _ScoreCounter(NamedTuple):
+    targets: Sequence[Target]
+    by: Sequence[str]
+    weighted: bool
+    column_indices: Sequence[int]  # of the targets that have an against_column
+    other_targets: Sequence[Target]
+    matches: dict[int, int]
+
+    def count_scores(
+        self, input_row_count: int, _task_name: str, streams: Sequence[Iterator[ScoredRows]]
+    ) -> bytes:
+        evaluator = Evaluator(self.targets, self.by, input_row_count)
+        others = [
+            ScoreStream(select_model_scores(self.targets, self.other_targets, self.matches, item))
+            for item in streams[1:]
+        ]
+        for rows, probabilities in streams[0]:
+            if len(probabilities) == 0:  # all rows of the chunk are excluded
+                continue
+            scores = [probabilities, *(item.take_scores(len(probabilities)) for item in others)]
+            if self.column_indices:
+                scores.append(read_column_scores(self.targets, self.column_indices, rows))
+            batch, columns = rows
+            weights = batch.weights if self.weighted else np.ones_like(batch.weights)
+            evaluator.add_rows(columns[: len(self.by)], scores, batch.labels, weights)
+        for item in others:
+            item.check_end()
+        return pack_arrays(evaluator.export_counts())
 
 
 def _get_column(missing_value: str) -> str:

@@ -82,12 +82,12 @@ class _OutputFormat(NamedTuple):
             for rows in parts:
                 columns, scores = model.tabulate_scores(rows, self.reason_count)
                 keys = [_escape_formulas(_cast_key(x)) if self.is_csv else x.cells for x in columns]
-                probabilities, *reasons = scores.columns
-                reasons = list(map(_escape_formulas, reasons)) if self.is_csv else reasons
-                arrays = [*keys, probabilities, *reasons]
+                arrays, count = [*keys, *scores.columns], len(keys) + len(model.prediction_names)
+                if self.is_csv:
+                    arrays[count:] = map(_escape_formulas, arrays[count:])
                 table = pa.table(arrays, schema.names, metadata=schema.metadata)
                 writer.write_table(_match_types(table, schema, columns))
-                row_count += len(probabilities)
+                row_count += len(scores)
         return row_count
 
     def write_part(
@@ -120,7 +120,7 @@ def write_predictions(
     missing_values: Sequence[str] = (),
     scheduler: str | None = None,
 ) -> Prediction:
-    """Write key_names, the probability and reason_count reasons, in the format of the suffix.
+    """Write key_names, the predictions and reason_count reasons, in the format of the suffix.
 
     With scheduler, a Parquet output is a directory.
     """

@@ -1,11 +1,12 @@
 """A saved model in memory, and its probabilities and metrics on encoded rows."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from contextlib import closing
 from typing import Any, NamedTuple
 
 import numpy as np
 
+from exactring.datasets.manifest import Target, read_manifest
 from exactring.job.arrays import Batch, Bytes
 from exactring.job.layout import Layout
 from exactring.job.spec import Job
@@ -14,7 +15,8 @@ from exactring.numerics.model.compute_weights import ComputeWeights
 from exactring.numerics.model.inference import Predictor, compute_probabilities
 from exactring.numerics.optimizers.quantization import to_compute_bytes
 from exactring.saved_state.sources import Snapshot, Source
-from exactring.scoring.metrics import Evaluation, Float64Array, ScoreHistogram
+from exactring.scoring.evaluation import Evaluator
+from exactring.scoring.metrics import Evaluation, Float64Array
 from exactring.storage.ledger.entry import LedgerEntry
 from exactring.system.forks import call_after_fork
 from exactring.system.resources import count_available_cores
@@ -30,6 +32,14 @@ class SavedModel(NamedTuple):
 def load_model(source: Source) -> SavedModel:
     """Return the model of the saved step, checked against the ledger's weights hash."""
     return source.read_snapshot(quantize_snapshot)
+
+
+def read_targets(source: Source, job: Job) -> Sequence[Target]:
+    """Return the targets of the job's dataset; none for one binary label."""
+    if not job.data.targets:
+        return ()
+    with source.open_preprocessing(job) as directory:
+        return read_manifest(directory, job.data.dataset_hash).preprocessing.targets or ()
 
 
 def quantize_snapshot(snapshot: Snapshot) -> SavedModel:
@@ -57,7 +67,12 @@ class Scorer:
         return _restore_scorer, (job, entries[-1], weights.storage, self._requested_count)
 
     def score_batch(self, batch: Batch) -> Float64Array:
-        return compute_probabilities(self.predictor.compute_logits(batch, self.pool))
+        """Return the sigmoid of each row's logit; of a target matrix, by row and target."""
+        logits, targets = (
+            self.predictor.compute_logits(batch, self.pool),
+            self._model.job.data.targets,
+        )
+        return compute_probabilities(logits.reshape(-1, len(targets)) if targets else logits)
 
     def close(self) -> None:
         self.pool.close()
@@ -75,10 +90,16 @@ def _restore_scorer(
 
 
 def evaluate_batches(
-    model: SavedModel, batches: Iterable[Batch], thread_count: int | None = None
+    model: SavedModel,
+    batches: Iterable[Batch],
+    thread_count: int | None = None,
+    targets: Sequence[Target] = (),
 ) -> Evaluation:
-    histogram = ScoreHistogram()
+    """Count each row once. targets are those of the model's preprocessing."""
+    assert len(targets) == len(model.job.data.targets or ())
+    evaluator = Evaluator(targets)
     with closing(Scorer(model, thread_count)) as scorer:
         for batch in batches:
-            histogram.add_rows(scorer.score_batch(batch), batch.labels)
-    return histogram.compute_evaluation(model.entries[-1].step, model.entries[-1].weights_hash)
+            weights = np.ones(len(batch.labels), np.int32)
+            evaluator.add_rows((), [scorer.score_batch(batch)], batch.labels, weights)
+    return evaluator.compute_evaluation(model.entries[-1].step, model.entries[-1].weights_hash)

@@ -27,7 +27,7 @@ from exactring.saved_state.sources import BundleSource, Source, open_saved_run
 from exactring.scoring.loaded_model import require_dataset_hash
 from exactring.scoring.metrics import Curves, Evaluation, Metrics
 from exactring.scoring.prediction import Model
-from exactring.scoring.saved_model import SavedModel, evaluate_batches, load_model
+from exactring.scoring.saved_model import SavedModel, evaluate_batches, load_model, read_targets
 from exactring.scoring.validation import VALIDATION_EVENT, VALIDATION_STARTED_EVENT
 from exactring.storage.ledger.entry import LedgerEntry, find_broken_link
 from exactring.system.decoding import DECODE_ERRORS
@@ -146,7 +146,7 @@ def _measure_quality(
     return Quality(
         "On TRAINING records, which overstates the quality on new rows; give `report` a holdout "
         "file instead.",
-        evaluate_batches(model, [sample]),
+        evaluate_batches(model, [sample], targets=read_targets(source, job)),
         sample=sample,
     )
 

@@ -13,7 +13,7 @@ from exactring.ingest.options import Dialect, normalize_name
 from exactring.ingest.sources.listing import Inputs
 from exactring.job.arrays import Batch
 from exactring.scoring.evaluation import Evaluator
-from exactring.scoring.metrics import Evaluation, Segment
+from exactring.scoring.metrics import Evaluation
 from exactring.scoring.prediction import Model
 
 # Without --by, only large groups are named, so that the page shows no individual's key.
@@ -36,7 +36,7 @@ class Quality(NamedTuple):
     description: str  # of the evaluated rows
     evaluation: Evaluation
     sources: Sequence[SourceRecord] = ()  # of the evaluated rows
-    segments: Sequence[Segment] = ()
+    min_segment_row_count: int = 0  # smaller segments are not shown
     stability: Sequence[tuple[str, float]] | None = None  # None without training's counts
     sample: Batch | None = None  # rows for the response curves
 
@@ -45,7 +45,7 @@ def measure_holdout(model: Model, holdout: Holdout, training_sample: Batch | Non
     """Score holdout in one pass. training_sample replaces the model's histograms of training."""
     preprocessing = model.preprocessing
     names = holdout.segment_columns or _list_small_columns(preprocessing, holdout.allow_unknown)
-    evaluator, training, sample = Evaluator(names), model.split_histograms, None
+    evaluator, training, sample = Evaluator(model.targets, names), model.split_histograms, None
     if training_sample is not None:
         training = allocate_histograms(preprocessing)
         training.add_rows(training_sample)
@@ -70,11 +70,7 @@ def measure_holdout(model: Model, holdout: Holdout, training_sample: Batch | Non
         "On the rows given to `report`.",
         evaluation,
         hash_sources(holdout.inputs),
-        [
-            segment
-            for segment in evaluation.metrics.segments
-            if holdout.segment_columns or segment.row_count >= MIN_DEFAULT_SEGMENT_ROW_COUNT
-        ],
+        0 if holdout.segment_columns else MIN_DEFAULT_SEGMENT_ROW_COUNT,
         stability,
         training_sample or sample,
     )

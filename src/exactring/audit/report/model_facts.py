@@ -7,7 +7,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from exactring.datasets.manifest import NumericColumn, read_manifest
+from exactring.datasets.manifest import NumericColumn, Target, read_manifest
 from exactring.datasets.stored_distributions import read_distributions
 from exactring.datasets.stored_lineage import SourceRecord, list_time_partitions
 from exactring.ingest.distributions.histograms import read_histograms
@@ -19,7 +19,8 @@ from exactring.job.layout import INT8_LIMIT
 from exactring.saved_state.sources import Source
 from exactring.scoring.baseline import build_baseline
 from exactring.scoring.metrics import Float64Array
-from exactring.scoring.saved_model import SavedModel, Scorer
+from exactring.scoring.saved_model import SavedModel, Scorer, read_targets
+from exactring.scoring.target_outputs import compute_predictions, select_plotted_targets
 
 CURVE_ROW_COUNT = 64
 MAX_CURVE_COUNT = 24  # of a model without constraints; every constrained column has a curve
@@ -35,18 +36,19 @@ class ResponseCurve(NamedTuple):
     column: str
     direction: str | None  # None if the column is not constrained
     labels: list[str]  # the lowest value of each level
-    probabilities: Float64Array  # by level
+    probabilities: Float64Array  # by level; or by level and one of select_plotted_targets
 
 
 class ModelFacts(NamedTuple):
     curves: list[ResponseCurve]
     curve_row_count: int  # 0 if the curves are those of the typical row
     time_ranges: dict[str, tuple[str, str]]  # by column
+    targets: Sequence[Target]
 
 
 def collect_model_facts(source: Source, model: SavedModel, sample: Batch | None) -> ModelFacts:
     """The curves are means over some rows of sample, or else of the typical row."""
-    job = model.job
+    job, targets = model.job, read_targets(source, model.job)
     with closing(Scorer(model)) as scorer:
         if job.synthetic is not None:
             assert sample is not None
@@ -88,21 +90,22 @@ def collect_model_facts(source: Source, model: SavedModel, sample: Batch | None)
                 columns[index].name,
                 directions.get(index),
                 _label_levels(columns[index]),
-                _compute_response(scorer, rows, index, columns[index].levels),
+                _compute_response(scorer, targets, rows, index, columns[index].levels),
             )
             for index in indices
         ]
-    return ModelFacts(curves, 0 if sample is None else len(rows.levels), time_ranges)
+    return ModelFacts(curves, 0 if sample is None else len(rows.levels), time_ranges, targets)
 
 
 def _compute_response(
-    scorer: Scorer, rows: Batch, column_index: int, levels: Sequence[int]
+    scorer: Scorer, targets: Sequence[Target], rows: Batch, column_index: int, levels: Sequence[int]
 ) -> Float64Array:
-    """Return the mean probability of rows with each of levels in the column."""
+    """Return the mean prediction of rows with each of levels in the column."""
     swept = Batch._make(np.repeat(array, len(levels), axis=0) for array in rows)
     swept.levels[:, column_index] = np.tile(levels, len(rows.levels))
-    means: Float64Array = scorer.score_batch(swept).reshape(-1, len(levels)).mean(axis=0)
-    return means
+    predictions = compute_predictions(targets, scorer.score_batch(swept))
+    means: Float64Array = predictions.reshape(len(rows.levels), len(levels), -1).mean(axis=0)
+    return means[:, select_plotted_targets(targets)] if targets else means[:, 0]
 
 
 def _label_levels(column: NumericColumn) -> list[str]:

@@ -3,6 +3,7 @@
 import base64
 import itertools
 import json
+import operator
 from collections.abc import Iterable, Iterator, Sequence
 from datetime import UTC, datetime
 from pathlib import Path
@@ -15,6 +16,7 @@ from exactring.audit.report.facts import SAMPLE_ROW_COUNT, Event, Facts, collect
 from exactring.audit.report.holdout import Holdout
 from exactring.audit.report.model_facts import find_partition_window
 from exactring.audit.report.verdict import decide_verdict
+from exactring.datasets.manifest import MAX_TARGET_COUNT
 from exactring.datasets.stored_lineage import SourceRecord
 from exactring.errors import InputError
 from exactring.ingest.options import Dialect
@@ -26,6 +28,8 @@ from exactring.job.layout import Layout
 from exactring.saved_state.outputs import check_output_file, write_output_file
 from exactring.saved_state.signatures import load_fingerprints
 from exactring.scoring.comparison import compute_wilson_interval
+from exactring.scoring.metrics import NO_CURVES, Curves, Metrics, RiskBand
+from exactring.scoring.target_outputs import select_plotted_targets
 
 MAX_TABLE_ROW_COUNT = 200
 _CLAIM_NOTE = "These are the run's own claims, and were NOT checked for this report."
@@ -165,20 +169,49 @@ def _build_quality(facts: Facts) -> Iterator[Element]:
             warning = f"{len(shared)} of these files, such as {shared[0]}, are also TRAINING files."
             yield _build("p", _build("strong", warning))
     metrics, curves = facts.quality.evaluation
+    if metrics.targets:
+        yield from _build_target_quality(metrics, curves)
+        return
     names = "auc", "log_loss", "brier_score", "ks_statistic", "row_count", "positive_count"
     yield _build_table(names, [[getattr(metrics, name) for name in names]])
     yield _build_image(plots.plot_roc(curves), "ROC curve", "half")
     yield _build_image(plots.plot_calibration(curves), "Calibration", "half")
 
 
+def _build_target_quality(metrics: Metrics, curves: Curves) -> Iterator[Element]:
+    yield _build_note(
+        f"Of {metrics.row_count} rows, each target counts those in which it is known. A hazard "
+        "stands for its event's cumulative incidence, and its metrics are weighted for censoring."
+    )
+    names = "row_count", "observed_rate", "predicted_rate", "auc", "brier_score", "squared_error"
+    rows = [[key, x.kind, *(getattr(x, n) for n in names)] for key, x in metrics.targets.items()]
+    yield _build_table(["target", "kind", *names], rows, MAX_TARGET_COUNT)
+    for name, item in curves.targets.items():
+        yield _build("h3", name)
+        if item.roc:
+            yield _build_image(plots.plot_roc(item), "ROC curve", "half")
+        yield _build_image(plots.plot_calibration(item), "Calibration", "half")
+
+
 def _build_risk_bands(facts: Facts) -> Iterator[Element]:
-    if facts.quality is None or not (bands := facts.quality.evaluation.curves.risk_bands):
-        yield _build_note("Give `report` a holdout file.")
+    curves = facts.quality.evaluation.curves if facts.quality else NO_CURVES
+    named = {name: item.risk_bands for name, item in (curves.targets or {"": curves}).items()}
+    if not any(named.values()):
+        yield _build_note(
+            "Only a binary label has bands." if curves.targets else "Give `report` a holdout file."
+        )
         return
     yield _build_note(
         "The rows of the section above, by predicted probability. In a calibrated band, the "
         "predicted rate is usually inside the 95% Wilson interval of the observed one."
     )
+    for name, bands in named.items():
+        if bands:
+            yield from [_build("h3", name)] if name else []
+            yield _build_band_table(bands)
+
+
+def _build_band_table(bands: Sequence[RiskBand]) -> Element:
     row_count = sum(band.row_count for band in bands)
     rows = [
         [
@@ -196,17 +229,20 @@ def _build_risk_bands(facts: Facts) -> Iterator[Element]:
         if 0 <= band.positive_count <= band.row_count > 0  # an event log is not trusted
     ]
     names = "band", "row_count", "share", "positive_count", "predicted_rate", "observed_rate"
-    yield _build_table([*names, "interval"], rows)
+    return _build_table([*names, "interval"], rows)
 
 
 def _build_responses(facts: Facts) -> Iterator[Element]:
-    curves, row_count, _ = facts.model_facts
+    curves, row_count, _, targets = facts.model_facts
     rows = f"the mean of {row_count} sampled rows" if row_count else "the typical row of training"
     rows += "" if row_count else " (from its stored histograms, which were NOT checked)"
     yield _build_note(
         f"The probability of {rows}, when one column takes each of its levels: for {len(curves)} "
         f"of {facts.job.data.numeric_column_count} numeric columns."
     )
+    if targets:
+        names = [targets[index].name for index in select_plotted_targets(targets)]
+        yield _build_table(["line", "prediction of target"], list(enumerate(names, 1)))
     if facts.job.model.monotonic:
         yield _build_note(
             "The weights prove each constraint for every row in which its column is present."
@@ -232,15 +268,23 @@ def _build_window(facts: Facts) -> Iterator[Element]:
 
 
 def _build_segments(facts: Facts) -> Iterator[Element]:
-    if facts.quality is None or not facts.quality.segments:
+    tables: dict[str, list[list[object]]] = {}
+    names = ["value", "row_count", "observed_rate", "predicted_rate", "auc", "log_loss"]
+    if quality := facts.quality:
+        metrics, curves = quality.evaluation
+        groups = {f", {name}": metrics.targets.get(name, metrics) for name in curves.targets}
+        for suffix, item in (groups or {"": metrics}).items():
+            for segment in item.segments:
+                if segment.row_count >= quality.min_segment_row_count:
+                    row = [getattr(segment, name) for name in names]
+                    tables.setdefault(segment.column + suffix, []).append(row)
+    if not tables:
         yield _build_note("Give `report` a holdout file and --by COLUMN.")
         return
-    names = "value", "row_count", "observed_rate", "predicted_rate", "auc", "log_loss"
     yield _build_note("An empty value is the segment of the missing values.")
-    for column, group in itertools.groupby(facts.quality.segments, lambda item: item.column):
-        segments = sorted(group, key=lambda item: -item.row_count)
-        yield _build("h3", column)
-        yield _build_table(names, [[getattr(item, name) for name in names] for item in segments])
+    for title, rows in tables.items():
+        yield _build("h3", title)
+        yield _build_table(names, sorted(rows, key=operator.itemgetter(1), reverse=True))
 
 
 def _build_stability(facts: Facts) -> Iterator[Element]:
@@ -338,6 +382,7 @@ def _build_job(facts: Facts) -> Iterator[Element]:
             "seed": job.seed,
             "global_batch_size": job.global_batch_size,
             "record_count": job.data.record_count,
+            "targets": [f"{item.name} ({item.kind})" for item in facts.model_facts.targets] or None,
             "records excluded by prepare": job.data.record_count - job.data.included_count,
             "numeric_column_count": job.data.numeric_column_count,
             "categorical columns": job.data.categorical_names,
@@ -412,10 +457,14 @@ def _build_fields(fields: dict[str, object]) -> Element:
     return _build("table", *rows)
 
 
-def _build_table(header: Iterable[str], rows: Sequence[Sequence[object]]) -> Element:
+def _build_table(
+    header: Iterable[str],
+    rows: Sequence[Sequence[object]],
+    max_row_count: int = MAX_TABLE_ROW_COUNT,
+) -> Element:
     table = _build("table", _build("tr", *(_build("th", name) for name in header)))
-    for row in rows[:MAX_TABLE_ROW_COUNT]:
+    for row in rows[:max_row_count]:
         table.append(_build("tr", *(_build("td", _format_value(value)) for value in row)))
-    if len(rows) > MAX_TABLE_ROW_COUNT:
-        table.insert(0, _build("caption", f"The first {MAX_TABLE_ROW_COUNT} of {len(rows)} rows"))
+    if len(rows) > max_row_count:
+        table.insert(0, _build("caption", f"The first {max_row_count} of {len(rows)} rows"))
     return table

@@ -54,7 +54,14 @@ def plot_calibration(curves: Curves) -> bytes:
 def plot_response(curve: ResponseCurve) -> bytes:
     """The levels are evenly spaced, so the horizontal axis roughly follows the ranks."""
     axes = _create_axes(_SMALL, "value", "mean probability")
-    axes.plot(curve.probabilities, ".-" if len(curve.labels) < 30 else "-", color=_BLUE)
+    style = ".-" if len(curve.labels) < 30 else "-"
+    if curve.probabilities.ndim == 1:
+        axes.plot(curve.probabilities, style, color=_BLUE)
+    else:  # the page names the numbers
+        lines = axes.plot(curve.probabilities, style)
+        numbers = [str(index + 1) for index in range(len(lines))]
+        axes.legend(lines, numbers, loc="upper left", bbox_to_anchor=(1, 1), fontsize="xx-small")
+        axes.set_ylabel("mean prediction")
     ticks = np.unique(np.linspace(0, len(curve.labels) - 1, 4).round().astype(int))
     axes.set_xticks(ticks, [curve.labels[tick] for tick in ticks])
     return _encode_svg(axes)
