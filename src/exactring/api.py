@@ -37,7 +37,7 @@ from exactring.scoring.against import AgainstColumns
 from exactring.scoring.loaded_model import ModelPackage, open_model
 from exactring.scoring.metrics import Metrics
 from exactring.scoring.prediction import Model, evaluate_model, predict_probabilities
-from exactring.scoring.requirements import check_requirements, parse_requirements
+from exactring.scoring.requirements import assign_targets, check_requirements, parse_requirements
 from exactring.system.decimal_contexts import build_context
 from exactring.tuning.job_writer import InitResult, write_job_file
 from exactring.tuning.next_job import write_next_job_file
@@ -260,14 +260,14 @@ def evaluate(
     against is another run or bundle, whose model is compared with this one on the same rows.
     Raises MismatchError if a condition of require, such as "auc>=0.8", fails.
     """
+    requirements = parse_requirements(require, against is not None or against_column is not None)
     with (
         _open_model(run, step, credentials, scheduler) as model,
         nullcontext()
         if against is None
         else _open_model(against, None, credentials, scheduler) as other,
     ):
-        has_comparison = against is not None or against_column is not None
-        requirements = parse_requirements(require, has_comparison, model.targets)
+        requirements = assign_targets(requirements, model)
         metrics = evaluate_model(
             model,
             select_snapshot(inputs, snapshot),

@@ -258,8 +258,13 @@ def run_evaluate(
     from exactring.ingest.sources.listing import select_snapshot
     from exactring.scoring.loaded_model import open_model
     from exactring.scoring.prediction import evaluate_model
-    from exactring.scoring.requirements import check_requirements, parse_requirements
+    from exactring.scoring.requirements import (
+        assign_targets,
+        check_requirements,
+        parse_requirements,
+    )
 
+    requirements = parse_requirements(conditions or (), (against, against_columns) != (None, None))
     filters = list(parse_filters(exclude_value, exclude_file, exclude_range, removes_quotes=True))
     dialect = build_dialect(
         separator, decimal_mark, header_rows, encoding, column_names, footer_rows
@@ -270,8 +275,7 @@ def run_evaluate(
         if against is None
         else open_model(against, credentials, None, thread_count, scheduler) as other,
     ):
-        has_comparison = against is not None or bool(against_columns)
-        requirements = parse_requirements(conditions or (), has_comparison, model.targets)
+        requirements = assign_targets(requirements, model)
         metrics, _ = evaluate_model(
             model,
             select_snapshot(inputs, snapshot),
@@ -281,7 +285,7 @@ def run_evaluate(
             weighted=is_weighted,
             by=segment_columns,
             against=other,
-            against_column=against_columns or None,
+            against_column=against_columns,
             excluded_filters=filters,
             excluded_rows=[parse_row_range(text) for text in exclude_rows or ()],
             scheduler=scheduler,

@@ -129,6 +129,10 @@ def compare_cells(
     return differences
 
 
+def get_cell_labels(cells: Int64Array) -> Int64Array:
+    return cells // math.prod(_CELL_SHAPE[1:])
+
+
 def build_difference(against: float, value: float, variance: float) -> Difference:
     margin = _QUANTILE * math.sqrt(variance)
     low, high = (value - margin, value + margin) if math.isfinite(margin) else (None, None)
@@ -185,7 +189,7 @@ def _estimate_sum(
         # n (n - 1) for n rows of weight 1
         divisor = total**2 - math.fsum(squares[mask])
         deviations = math.fsum(squares[mask] * (terms[mask] - mean) ** 2)
-        is_defined = divisor > _EPSILON * total**2
+        is_defined = divisor > 1e-12 * total**2  # the weights may be inexact
         value += mean
         variance += deviations / divisor if is_defined else math.inf
     return value, variance

@@ -7,10 +7,12 @@ from collections.abc import Sequence
 import numpy as np
 from msgspec.structs import asdict, replace
 
+from exactring.datasets.hazards import get_hazard_layout
 from exactring.datasets.manifest import Target
 from exactring.ingest.sources.chunk import Column
 from exactring.job.arrays import Int32Array
 from exactring.scoring.comparison import MAX_EXACT_ROW_COUNT, RowGroup
+from exactring.scoring.incidence_metrics import read_outcomes
 from exactring.scoring.metrics import (
     Curves,
     Evaluation,
@@ -44,7 +46,10 @@ class Evaluator:
         self._targets = targets
         self._overall: RowGroup | TargetRows = create_group()
         self._segments = SegmentTable(by, create_group)
-        self.column_names = self._segments.column_names
+        self.segment_names = self._segments.column_names
+        layout = self._layout = get_hazard_layout(targets)
+        outcome_names = (layout.duration_column, layout.event_column) if layout else ()
+        self.column_names = [*self.segment_names, *outcome_names]
 
     def add_rows(
         self,
@@ -53,15 +58,18 @@ class Evaluator:
         labels: np.ndarray,
         weights: Int32Array,
     ) -> None:
-        """columns are those of column_names.
+        """columns are those of column_names, or of segment_names if labels come from a dataset.
 
         scores has the result of Scorer.score_batch, and optionally another model's predictions.
         """
         if not len(labels):  # all rows of a chunk are excluded
             return
-        probabilities = np.stack(scores)
+        probabilities, count = np.stack(scores), len(self.segment_names)
+        if self._layout:
+            outcomes = read_outcomes(self._layout, columns[count:], labels)
+            labels = np.column_stack([labels, *outcomes])
         self._overall.add_rows(probabilities, labels, weights)
-        for group, rows in self._segments.split_rows(columns):
+        for group, rows in self._segments.split_rows(columns[:count]):
             group.add_rows(probabilities[:, rows], labels[rows], weights[rows])
 
     def export_counts(self) -> list[np.ndarray]:

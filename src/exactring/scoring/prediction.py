@@ -184,7 +184,7 @@ def evaluate_model(
         models.append((against, other_options))
     count_scores = _ScoreCounter(
         model.targets,
-        evaluator.column_names,
+        evaluator.segment_names,
         weighted,
         list(score_columns),
         () if against is None else against.targets,
@@ -250,7 +250,9 @@ class _ScoreCounter(NamedTuple):
                 scores.append(read_column_scores(self.targets, self.column_indices, rows))
             batch, columns = rows
             weights = batch.weights if self.weighted else np.ones_like(batch.weights)
-            evaluator.add_rows(columns[: len(self.by)], scores, batch.labels, weights)
+            evaluator.add_rows(
+                columns[: len(evaluator.column_names)], scores, batch.labels, weights
+            )
         for item in others:
             item.check_end()
         return pack_arrays(evaluator.export_counts())

@@ -7,15 +7,20 @@ from typing import NamedTuple
 
 from exactring.datasets.manifest import Target
 from exactring.errors import InputError, MismatchError
+from exactring.scoring.loaded_model import ModelPackage
 from exactring.scoring.metrics import Difference, Metrics, Scores
 from exactring.scoring.target_outputs import find_target
 
 _COMPARISONS = {">=": operator.ge, "<=": operator.le, ">": operator.gt, "<": operator.lt}
-_CONDITION = re.compile(r"\s*(.+?)\s*([<>]=?)\s*([-+]?\d*\.?\d+(?:[eE][-+]?\d+)?)\s*")
 _RATES = "observed_rate", "predicted_rate"
 _BINARY_METRICS = *Scores.__struct_fields__, *_RATES
 _FRACTION_METRICS = "squared_error", "r_squared", "log_loss", "row_count", *_RATES
+_METRICS = list(dict.fromkeys([*_BINARY_METRICS, *_FRACTION_METRICS]))
 _COMPARED_METRICS = "auc", "log_loss", "brier_score", "ks_statistic", "squared_error"
+_CONDITION = re.compile(
+    rf"\s*(?:(.+)\.)?({'|'.join(_METRICS)})(?:\.(\w+))?"
+    r"\s*([<>]=?)\s*([-+]?\d*\.?\d+(?:[eE][-+]?\d+)?)\s*"
+)
 
 
 class Requirement(NamedTuple):
@@ -33,48 +38,46 @@ class Requirement(NamedTuple):
         return getattr(scores.differences.get(self.metric), self.difference_field, None)
 
 
-def parse_requirements(
-    texts: str | Sequence[str], has_comparison: bool, targets: Sequence[Target]
-) -> list[Requirement]:
-    """A condition that names none of targets applies to each one that has its metric."""
-    texts = [texts] if isinstance(texts, str) else texts
-    return [item for x in texts for item in _parse_condition(str(x), has_comparison, targets)]
+def parse_requirements(texts: str | Sequence[str], has_comparison: bool) -> list[Requirement]:
+    requirements = []
+    for text in [texts] if isinstance(texts, str) else texts:
+        if not (match := _CONDITION.fullmatch(str(text))):
+            raise InputError(
+                f"--require {text!r} is not like 'auc>=0.8' or 'TARGET.auc>=0.8' (quote it in a "
+                f"shell); the metrics are {', '.join(_METRICS)}"
+            )
+        target, metric, field, comparison, limit = match.groups()
+        if field and (field not in Difference.__struct_fields__ or metric not in _COMPARED_METRICS):
+            raise InputError(
+                f"--require {text!r}: {metric} has no field {field!r}; a compared metric has "
+                + ", ".join(Difference.__struct_fields__)
+            )
+        if field and not has_comparison:
+            raise InputError(f"--require {text!r} needs --against or --against-column")
+        requirements.append(Requirement(text, target, metric, field, comparison, float(limit)))
+    return requirements
 
 
-def _parse_condition(
-    text: str, has_comparison: bool, targets: Sequence[Target]
-) -> list[Requirement]:
-    metrics: dict[str | None, Sequence[str]] = {
-        target.name: _FRACTION_METRICS if target.kind == "fraction" else _BINARY_METRICS
-        for target in targets
-    } or {None: Scores.__struct_fields__}
-    known = list(dict.fromkeys(name for names in metrics.values() for name in names))
-    prefix = r"(?:(.+)\.)?" if targets else "()"
-    match = _CONDITION.fullmatch(text)
-    if not match or not (
-        parts := re.fullmatch(rf"{prefix}({'|'.join(known)})(?:\.(\w+))?", match[1])
-    ):
-        example = f" or '{targets[0].name}.log_loss<0.2'" if targets else ""
-        raise InputError(
-            f"--require {text!r} is not like 'auc>=0.8'{example} (quote it in a shell); the "
-            f"metrics are {', '.join(known)}"
-        )
-    name, metric, field = parts.groups()
-    if field and (field not in Difference.__struct_fields__ or metric not in _COMPARED_METRICS):
-        raise InputError(
-            f"--require {text!r}: {metric} has no field {field!r}; a compared metric has "
-            + ", ".join(Difference.__struct_fields__)
-        )
-    if field and not has_comparison:
-        raise InputError(f"--require {text!r} needs --against or --against-column")
-    if name:
-        targets = [targets[find_target([item.name for item in targets], name, "--require")]]
-    if field and metric == "log_loss":  # a fraction is compared only by its squared error
-        metrics |= {item.name: () for item in targets if item.kind == "fraction"}
-    names: Sequence[str | None] = [item.name for item in targets] or [None]
-    if not (names := [item for item in names if metric in metrics[item]]):
-        raise InputError(f"--require {text!r}: target {targets[0].name!r} has no {match[1]}")
-    return [Requirement(text, item, metric, field, match[2], float(match[3])) for item in names]
+def assign_targets(requirements: Sequence[Requirement], model: ModelPackage) -> list[Requirement]:
+    """Repeat a requirement that names no target for each target that has its metric."""
+    assigned = []
+    for item in requirements:
+        indices: Sequence[int] = range(len(model.target_names))
+        if item.target is not None:
+            indices = [find_target(model.target_names, item.target, "--require")]
+        targets = [model.targets[index] if model.targets else None for index in indices]
+        if not (targets := [target for target in targets if _has_metric(target, item)]):
+            name = model.target_names[indices[0]]
+            raise InputError(f"--require {item.text!r}: target {name!r} has no such metric")
+        assigned += [item._replace(target=target.name if target else None) for target in targets]
+    return assigned
+
+
+def _has_metric(target: Target | None, requirement: Requirement) -> bool:
+    if target is None or target.kind != "fraction":
+        return requirement.metric in (_BINARY_METRICS if target else Scores.__struct_fields__)
+    names = ("squared_error",) if requirement.difference_field else _FRACTION_METRICS
+    return requirement.metric in names
 
 
 def check_requirements(requirements: Sequence[Requirement], metrics: Metrics) -> None:

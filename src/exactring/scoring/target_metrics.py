@@ -10,12 +10,14 @@ from collections.abc import Callable, Iterator, Sequence
 import numpy as np
 from msgspec.structs import asdict, replace
 
+from exactring.datasets.hazards import Outcomes, get_hazard_layout
 from exactring.datasets.manifest import TARGET_SCALE, Target
 from exactring.datasets.targets import TargetMatrix
 from exactring.job.arrays import MASKED_TARGET, Int32Array
 from exactring.numerics.model.formats import LOGIT_LIMIT, LOSS_FRACTION
-from exactring.numerics.model.loss import SOFTPLUS_TABLE, compute_probabilities
-from exactring.scoring.comparison import RowGroup, build_difference, compare_cells
+from exactring.numerics.model.loss import SOFTPLUS_TABLE
+from exactring.scoring.comparison import RowGroup, build_difference
+from exactring.scoring.incidence_metrics import IncidenceRows
 from exactring.scoring.metrics import (
     NO_CURVES,
     Curves,
@@ -23,7 +25,7 @@ from exactring.scoring.metrics import (
     ScoreHistogram,
     TargetScores,
 )
-from exactring.scoring.target_outputs import compute_predictions, list_hazards, round_to_logits
+from exactring.scoring.target_outputs import compute_predictions, round_to_logits
 
 _LIMB_COUNT, _LIMB_SCALE = 3, 2.0**20
 
@@ -106,71 +108,12 @@ class _FractionRows:
         ), Curves([], curves.calibration)
 
 
-class _IncidenceRows:
-    """The rows whose outcome at each horizon is known, by the interval in which it became known.
-
-    Each is finally weighted by the inverse of the probability of being uncensored in that interval.
-    """
-
-    def __init__(self, targets: Sequence[Target]) -> None:
-        hazards = list_hazards(targets)
-        self._events = {index: target.event for index, target in hazards}
-        groups = itertools.groupby(hazards, lambda item: item[1].interval)
-        self._intervals = [[index for index, _ in group] for _, group in groups]
-        self._strata = {
-            index: [RowGroup(bool) for _ in range(interval + 1)]
-            for interval, indices in enumerate(self._intervals)
-            for index in indices
-        }
-        # By interval: the weight of the rows that were observed in it, and that survived it
-        self._life_table = np.zeros((len(self._intervals), 2), np.int64)
-
-    def add_rows(self, scores: Float64Array, labels: TargetMatrix, weights: Int32Array) -> None:
-        ended_rows: list[np.ndarray] = []  # by earlier interval, the rows with any event in it
-        has_event = {event: np.zeros(len(labels), np.uint8) for event in self._events.values()}
-        for counts, indices in zip(self._life_table, self._intervals, strict=True):
-            is_observed = labels[:, indices[0]] != MASKED_TARGET
-            is_ended = (labels[:, indices] == TARGET_SCALE).any(axis=1)
-            counts += weights[is_observed].sum(), weights[is_observed & ~is_ended].sum()
-            strata_rows = *ended_rows, np.flatnonzero(is_observed)
-            for index in indices:
-                (outcomes := has_event[self._events[index]])[labels[:, index] == TARGET_SCALE] = 1
-                rounded = compute_probabilities(round_to_logits(_select_scores(scores, index)))
-                for group, rows in zip(self._strata[index], strata_rows, strict=True):
-                    if len(rows):
-                        group.add_rows(rounded[:, rows], outcomes[rows], weights[rows])
-            ended_rows.append(np.flatnonzero(is_ended))
-
-    def export_counts(self) -> list[np.ndarray]:
-        groups = itertools.chain(*self._strata.values())
-        return [self._life_table, *(array for group in groups for array in group.export_counts())]
-
-    def add_counts(self, arrays: Iterator[np.ndarray]) -> None:
-        self._life_table += next(arrays)
-        for group in itertools.chain(*self._strata.values()):
-            group.add_counts(arrays)
-
-    def summarize_rows(self, index: int) -> tuple[TargetScores, Curves]:
-        """All metrics are undefined if every survivor was censored before the horizon."""
-        strata, histogram, cells, factor = self._strata[index], ScoreHistogram(), [], 1.0
-        survivors = self._life_table[0, 0]
-        for group, (observed, next_survivors) in zip(strata, self._life_table, strict=False):
-            if survivors and not observed:
-                return TargetScores(row_count=sum(x.row_count for x in strata)), NO_CURVES
-            factor, survivors = factor * survivors / max(1, observed), next_survivors
-            pairs, values, totals, row_counts = group.export_counts()
-            histogram.add_counts(values, totals * factor, row_counts)
-            cells.append((pairs[0], pairs[1] * factor, pairs[2] * factor**2))
-        scores, curves = _summarize_histogram(histogram)
-        differences = compare_cells(*map(np.concatenate, zip(*cells, strict=True)))
-        return replace(scores, differences=differences), replace(curves, risk_bands=())
-
-
 class TargetRows:
     """Collects the rows of the whole input or of one segment."""
 
     def __init__(self, targets: Sequence[Target], is_rounded: Callable[[], bool]) -> None:
-        self._targets, self._incidences = targets, _IncidenceRows(targets)
+        layout = get_hazard_layout(targets)
+        self._targets, self._incidences = targets, IncidenceRows(layout) if layout else None
         self._groups: dict[int, _BinaryRows | _FractionRows] = {
             index: _BinaryRows(is_rounded) if target.kind == "binary" else _FractionRows()
             for index, target in enumerate(targets)
@@ -183,8 +126,12 @@ class TargetRows:
     def row_count(self) -> int:
         return int(self._sums.limbs[0, 0])
 
-    def add_rows(self, scores: Float64Array, labels: TargetMatrix, weights: Int32Array) -> None:
-        """scores has the model's probabilities, and optionally another's predictions or NaN."""
+    def add_rows(self, scores: Float64Array, labels: np.ndarray, weights: Int32Array) -> None:
+        """scores has the model's probabilities, and optionally another's predictions or NaN.
+
+        labels is the target matrix, and with hazards, two further columns with the Outcomes.
+        """
+        labels, outcomes = np.hsplit(labels, [len(self._targets)])
         is_present, logits = labels != MASKED_TARGET, round_to_logits(scores[0])
         values = labels.astype(np.int64)
         losses = SOFTPLUS_TABLE[LOGIT_LIMIT - logits] * values
@@ -195,22 +142,25 @@ class TargetRows:
         self._sums.add_terms(
             np.vstack([ones, weights, weights * row_losses, weights * scores[0].T])
         )
-        self._incidences.add_rows(scores, labels, weights)
+        if self._incidences:
+            indices = range(len(self._groups), len(self._targets))
+            hazards = [_select_scores(scores, index) for index in indices]
+            self._incidences.add_rows(hazards, Outcomes(*outcomes.T), weights)
         for index, group in self._groups.items():
             if len(rows := np.flatnonzero(is_present[:, index])):
                 column = labels[rows, index]
-                outcomes = column // TARGET_SCALE if isinstance(group, _BinaryRows) else column
-                group.add_rows(_select_scores(scores, index, rows), outcomes, weights[rows])
+                entries = column // TARGET_SCALE if isinstance(group, _BinaryRows) else column
+                group.add_rows(_select_scores(scores, index, rows), entries, weights[rows])
 
     def export_counts(self) -> list[np.ndarray]:
-        counts = (group.export_counts() for group in self._groups.values())
-        return [self._sums.limbs, *self._incidences.export_counts(), *itertools.chain(*counts)]
+        groups = *self._groups.values(), self._incidences
+        return [self._sums.limbs, *(x for item in groups if item for x in item.export_counts())]
 
     def add_counts(self, arrays: Iterator[np.ndarray]) -> None:
         self._sums.limbs += next(arrays)
-        self._incidences.add_counts(arrays)
-        for group in self._groups.values():
-            group.add_counts(arrays)
+        for group in *self._groups.values(), self._incidences:
+            if group:
+                group.add_counts(arrays)
 
     @property
     def total_weight(self) -> int:
@@ -222,11 +172,15 @@ class TargetRows:
 
     def summarize_targets(self) -> Iterator[tuple[TargetScores, Curves]]:
         for index, prediction_sum in enumerate(self._sums.compute_sums()[3:]):
-            if index in self._groups:
+            if index in self._groups or self._incidences is None:
                 yield self._groups[index].summarize_rows()
-            else:  # the observed incidence is an estimate for all rows, also the censored ones
-                scores, curves = self._incidences.summarize_rows(index)
-                yield replace(scores, predicted_rate=prediction_sum / self.total_weight), curves
+                continue
+            histogram, differences = self._incidences.merge_strata(index - len(self._groups))
+            scores, curves = _summarize_histogram(histogram)
+            # The observed incidence is an estimate for all rows, also the censored ones.
+            rate = prediction_sum / self.total_weight
+            scores = replace(scores, predicted_rate=rate, differences=differences)
+            yield scores, replace(curves, risk_bands=())
 
 
 def _select_scores(

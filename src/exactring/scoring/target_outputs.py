@@ -34,8 +34,7 @@ def find_target(names: Sequence[str], name: str, option: str) -> int:
 
 def list_hazards(targets: Sequence[Target]) -> list[tuple[int, Target]]:
     """Return the hazards with their indices, in the order in which a record faces them."""
-    hazards = [item for item in enumerate(targets) if item[1].kind == "hazard"]
-    return sorted(hazards, key=lambda item: item[1].interval or ())
+    return [item for item in enumerate(targets) if item[1].kind == "hazard"]
 
 
 def compute_predictions(targets: Sequence[Target], probabilities: Float64Array) -> Float64Array:
@@ -71,7 +70,9 @@ def round_to_logits(probabilities: Float64Array) -> Int32Array:
     """Invert compute_probabilities, and round any other value, without a library's logarithm."""
     lowest, highest, first_code, logits = _tabulate_logits()
     clipped = probabilities.clip(lowest, highest)
-    return np.take(logits, ((clipped / (1 - clipped)).view(np.int64) >> _ODDS_SHIFT) - first_code)
+    codes = (clipped / (1 - clipped)).view(np.int64) >> _ODDS_SHIFT
+    rounded: Int32Array = logits[codes - first_code]
+    return rounded
 
 
 @functools.cache
