@@ -63,10 +63,12 @@ def tune_parameters(
     trial_count: int,
     thread_count: int,
     constraints: Sequence[int] = (),
+    is_fraction: bool = False,
 ) -> Tuning:
     """Return the best of trial_count trials by validation AUC, with its early-stopped rounds.
 
-    constraints has 1, -1 or 0 for each column: increasing, decreasing or free.
+    constraints has 1, -1 or 0 for each column: increasing, decreasing or free. If is_fraction,
+    the negated squared error stands for the AUC.
     """
     features, labels = features[:MAX_TUNING_ROW_COUNT], labels[:MAX_TUNING_ROW_COUNT]
     fixed = build_fixed_parameters(thread_count)
@@ -83,11 +85,13 @@ def tune_parameters(
         parameters = suggest_parameters(trial, len(labels))
         if constraints:
             parameters["monotone_constraints"] = list(constraints)
+        if is_fraction:
+            parameters |= {"objective": "cross_entropy", "metric": "l2"}
         stopping = lightgbm.early_stopping(EARLY_STOPPING_ROUND_COUNT, verbose=False)
         history = lightgbm.cv(
             fixed | parameters, dataset, MAX_ROUND_COUNT, folds=folds, callbacks=[stopping]
         )
-        aucs = history["valid auc-mean"]
+        aucs = -np.array(history["valid l2-mean"]) if is_fraction else history["valid auc-mean"]
         tunings.append(Tuning(parameters, len(aucs), float(aucs[-1])))
         return tunings[-1].validation_auc
 
