@@ -220,7 +220,7 @@ def test_samples_have_every_month_of_a_panel(tmp_path, monkeypatch, loan_count):
     bundle, output = train_bundle(rows, tmp_path), tmp_path / "a.html"
     write_report(bundle, output, inputs=rows[:1000], dataset=tmp_path / "dataset")
     assert re.search(r"age[\d.e-]+small", Page(output).text)
-    assert len(np.unique(compute_response.call_args.args[1].levels)) == 4
+    assert len(np.unique(compute_response.call_args.args[2].levels)) == 4
 
 
 @pytest.mark.parametrize("cache_bytes", [0, 1 << 30])
