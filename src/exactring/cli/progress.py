@@ -52,8 +52,9 @@ def _describe_layout(settings: LocalClusterSettings) -> str:
 
 
 def print_validation(metrics: "Metrics") -> None:
-    auc = "undefined" if metrics.auc is None else f"{metrics.auc:.4f}"
-    text = f"validation at step {metrics.step}: auc {auc}, log_loss {metrics.log_loss:.5f}"
+    auc = "auc undefined, " if metrics.auc is None else f"auc {metrics.auc:.4f}, "
+    auc = "" if metrics.targets else auc
+    text = f"validation at step {metrics.step}: {auc}log_loss {metrics.log_loss:.5f}"
     print(text, file=sys.stderr)
 
 

@@ -29,7 +29,7 @@ from exactring.saved_state.best_checkpoint import BestCheckpoint, BestRecord
 from exactring.saved_state.sources import ClusterSource
 from exactring.scoring.loaded_model import require_dataset_hash
 from exactring.scoring.metrics import Metrics
-from exactring.scoring.saved_model import evaluate_batches, quantize_snapshot
+from exactring.scoring.saved_model import evaluate_batches, quantize_snapshot, read_targets
 from exactring.storage.blob_store import write_verified
 from exactring.storage.commit_record import History
 from exactring.storage.directories.run_directory import COORDINATOR_DIRECTORY, EVENTS_FILE
@@ -188,7 +188,8 @@ class _Validator:
         try:
             history = source.read_newest(copy_head)
             model = quantize_snapshot(source.open_snapshot(history))
-            metrics, curves = evaluate_batches(model, self._load_rows(), thread_count)
+            targets = read_targets(source, model.job)
+            metrics, curves = evaluate_batches(model, self._load_rows(), thread_count, targets)
             self._best.offer_record(
                 BestRecord(
                     checkpoint=history.record.checkpoints[-1],
