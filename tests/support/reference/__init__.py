@@ -1,0 +1,1 @@
+"""All numerics versions in plain NumPy, written from docs/reference alone. Nothing here imports exactring."""
