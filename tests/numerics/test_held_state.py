@@ -20,7 +20,8 @@ from tests.support.held_states import (
     gather_row_totals,
 )
 from tests.support.jobs import build_job
-from tests.support.optimizer_reference import ReferenceState, hash_chunk
+from tests.support.reference.training import hash_chunk
+from tests.support.reference_inputs import build_reference_run
 
 # Tiles with odd edges, tables of several chunks, and rows that straddle leaves.
 JOB = build_job(
@@ -47,15 +48,15 @@ def build_trained_state():
 
 
 def test_state_and_incremental_hash_equal_the_reference():
-    state, reference = build_held_state(JOB, LAYOUT), ReferenceState(JOB, LAYOUT.tensors)
+    state, reference = build_held_state(JOB, LAYOUT), build_reference_run(JOB)
     assert_equal_to_reference(state, LAYOUT, reference)
     generator = np.random.default_rng(0)
     for step in (1, 2, 3, 4):
         totals = draw_totals(LAYOUT, generator)
         apply_totals(state, LAYOUT, step, totals)
-        constrained_count = reference.apply_totals(step, [t.ravel().tolist() for t in totals])
+        constrained_count = reference.apply_totals(step, totals)
         assert state.get_pending_counts(ALL_CHUNKS).sum(axis=0).tolist() == [0, constrained_count]
-        assert compute_weights_hash(state, LAYOUT) == reference.compute_weights_hash()
+        assert compute_weights_hash(state, LAYOUT) == reference.compute_hashes()["weights_hash"]
         state.commit()
     assert_equal_to_reference(state, LAYOUT, reference)
 

@@ -12,8 +12,8 @@ from exactring.kernels.backend import BACKEND_VARIABLE, list_backend_names
 from exactring.numerics.sampling.schedule import Schedule
 from tests.support.held_states import assert_equal_to_reference
 from tests.support.jobs import build_job
-from tests.support.pilot_reference import PilotReferenceTrainer
-from tests.support.step_reference import ReferenceTrainer
+from tests.support.reference.passes import StepOverflowError
+from tests.support.reference_inputs import build_reference_run, convert_batch
 from tests.support.training_runs import build_trainer, summarize_records
 
 HIGH_RATE = OptimizerSpec(learning_rate=Decimal("0.3"), decay="constant", warmup_steps=0)
@@ -126,19 +126,20 @@ def build_small_job(**options):
 
 def read_step_batch(trainer, source):
     samples = Schedule(trainer.job).select_samples(trainer.step + 1, trainer.cursor)
-    return source.read_batch(samples.get_indices(0, samples.sample_count))
+    return convert_batch(source.read_batch(samples.get_indices(0, samples.sample_count)))
 
 
 def compare_steps(trainer, source, reference=None):
     """Run both to the end of the job; return the bound counts of each step."""
-    reference_class = PilotReferenceTrainer if trainer.layout.pilot else ReferenceTrainer
-    reference, bound_counts = reference or reference_class(trainer.job), []
+    reference, bound_counts = reference or build_reference_run(trainer.job), []
     while trainer.step < trainer.job.steps:
         expected = reference.run_step(read_step_batch(trainer, source))
         summary = trainer.run_step()
-        assert (summary.loss, summary.bound_counts) == expected, f"step {trainer.step}"
+        assert {name: getattr(summary, name) for name in expected} == expected, (
+            f"step {trainer.step}"
+        )
         bound_counts.append(summary.bound_counts)
-    assert_equal_to_reference(trainer.held_state, trainer.layout, reference.state)
+    assert_equal_to_reference(trainer.held_state, trainer.layout, reference)
     return bound_counts
 
 
@@ -182,7 +183,7 @@ def test_random_level_tables_equal_the_reference(compute_limit, width, backend, 
     trainer, source = build_trainer(
         build_small_job(numerics_version=2, level_table_width=width, **options)
     )
-    layout, reference = trainer.layout, ReferenceTrainer(trainer.job)
+    layout, reference = trainer.layout, build_reference_run(trainer.job)
     for tensor in layout.level_tensors:
         index, limit = layout.tensors.index(tensor), compute_limit << 21
         size = tensor.row_count * tensor.column_count
@@ -190,7 +191,7 @@ def test_random_level_tables_equal_the_reference(compute_limit, width, backend, 
         chunks = layout.tensor_chunk_starts[index : index + 1]
         trainer.held_state.initialize_chunk(int(chunks[0]), masters)
         trainer.weights.set_chunks(chunks, trainer.held_state.get_compute_bytes(chunks))
-        reference.state.values[index] = [(master, 0, 0) for master in masters.tolist()]
+        reference.masters[tensor.name].flat = masters
     compare_steps(trainer, source, reference)
 
 
@@ -204,8 +205,8 @@ def test_run_past_the_bias_correction_equals_the_reference():
 def test_overflow_stops_where_the_reference_does_and_keeps_the_step_before(thread_count):
     job = build_small_job(optimizer=HIGH_RATE, steps=50, global_batch_size=64)
     trainer, source = build_trainer(job, MAX_SAMPLE_WEIGHT, thread_count)
-    reference, digest = ReferenceTrainer(trainer.job), None
-    with pytest.raises(OverflowError):
+    reference, digest = build_reference_run(trainer.job), None
+    with pytest.raises(StepOverflowError):
         while trainer.step < job.steps:
             digest = trainer.compute_weights_digest()
             reference.run_step(read_step_batch(trainer, source))

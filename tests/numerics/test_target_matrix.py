@@ -16,7 +16,7 @@ from exactring.step.local_trainer import LocalTrainer
 from tests.support.held_states import assert_equal_to_reference
 from tests.support.jobs import build_job
 from tests.support.parted_datasets import build_rows, write_dataset
-from tests.support.step_reference import ReferenceTrainer
+from tests.support.reference_inputs import build_reference_run, convert_batch
 from tests.support.training_runs import WeightedSource, build_trainer, summarize_records
 
 JOB_TEXT = """steps = 6
@@ -122,16 +122,17 @@ def test_deltas_that_overflow_in_version_2_are_exact_in_version_3():
         options |= {"hidden_sizes": (4, 32), "optimizer": {"forward_sampling": False}}
         job = build_job(numerics_version=version, global_batch_size=2048, **options)
         job = msgspec.structs.replace(job, data=msgspec.structs.replace(job.data, has_weights=True))
-        trainer, reference = LocalTrainer(job, Source(), ThreadPool(1)), ReferenceTrainer(job)
+        trainer, reference = LocalTrainer(job, Source(), ThreadPool(1)), build_reference_run(job)
         for index, master in (1, 1 << 27), (2, 3 << 27), (4, 32_000 << 14):
-            masters = np.full(len(reference.state.values[index]), master, np.int32)
-            trainer.held_state.initialize_chunk(index, masters)
+            masters = reference.masters[reference.tensors[index].name]
+            masters.fill(master)
+            trainer.held_state.initialize_chunk(index, masters.ravel().astype(np.int32))
             trainer.load_chunk(index, trainer.held_state.export_chunk(index))
-            reference.state.values[index] = [(master, 0, 0)] * len(masters)
         return trainer, reference
 
     with pytest.raises(OverflowRefusal, match="exceed 127"):
         build_extreme_trainer(2)[0].run_step()
     trainer, reference = build_extreme_trainer(3)
-    assert trainer.run_step()[:2] == reference.run_step(Source().read_batch(range(2048)))
-    assert_equal_to_reference(trainer.held_state, trainer.layout, reference.state)
+    expected = reference.run_step(convert_batch(Source().read_batch(range(2048))))
+    assert trainer.run_step()[:2] == (expected["loss"], expected["bound_counts"])
+    assert_equal_to_reference(trainer.held_state, trainer.layout, reference)

@@ -67,8 +67,8 @@ def export_tensors(state, layout):
 
 
 def assert_equal_to_reference(state, layout, reference):
-    for tensor, actual, expected in zip(
-        layout.tensors, export_tensors(state, layout), reference.values, strict=True
-    ):
-        np.testing.assert_array_equal(actual.reshape(-1, 3), expected, err_msg=tensor.name)
-    assert compute_weights_hash(state, layout) == reference.compute_weights_hash()
+    for tensor, actual in zip(reference.tensors, export_tensors(state, layout), strict=True):
+        moments = reference.moments[tensor.name]
+        fields = reference.masters[tensor.name], moments.astype(np.int16), moments >> 16 & 65535
+        np.testing.assert_array_equal(actual, np.stack(fields, axis=-1), err_msg=tensor.name)
+    assert compute_weights_hash(state, layout) == reference.compute_hashes()["weights_hash"]

@@ -1,14 +1,13 @@
 """Random weights and batches, and the gradient sums of SliceTrainer as whole tensors."""
 
-from types import SimpleNamespace
-
 import numpy as np
 
 from exactring.job.arrays import MAX_SAMPLE_WEIGHT, MISSING_LEVEL, UNIT_SAMPLE_WEIGHT, Batch
 from exactring.kernels.threads import ThreadPool
 from exactring.numerics.model.compute_weights import ComputeWeights
 from exactring.numerics.slice_trainer import SliceTrainer
-from tests.support.step_reference import ReferenceStep, describe_tensors
+from tests.support.reference.passes import run_samples
+from tests.support.reference_inputs import build_reference_model, convert_batch
 
 
 def draw_tensors(layout, generator, spread=0.2):
@@ -91,14 +90,10 @@ def sum_slices(job, layout, weights, batch, cuts=(), step=1, thread_count=1, **o
 
 
 def sum_reference(job, tensors, batch, step=1):
-    """Return the pure-integer ReferenceStep after all samples of batch."""
-    state = SimpleNamespace(
-        tensors=describe_tensors(job), get_compute_values=lambda i: tensors[i].ravel().tolist()
-    )
-    reference = ReferenceStep(job, state, step)
-    for position, sample in enumerate(zip(*(array.tolist() for array in batch), strict=True)):
-        reference.add_sample(position, *sample)
-    return reference
+    """Return the reference's sums over all samples of batch."""
+    model = build_reference_model(job)
+    weights = dict(zip(model.tensors, tensors, strict=True))
+    return run_samples(model, weights, convert_batch(batch), np.arange(len(batch.weights)), step)
 
 
 def assert_equal_tensors(layout, actual, expected):

@@ -11,8 +11,7 @@ from exactring.numerics.model.inference import compute_logits
 from exactring.numerics.model.statistics import summarize_statistics
 from tests.support.jobs import build_job
 from tests.support.network import draw_batch, draw_tensors, load_weights, sum_slices
-from tests.support.optimizer_reference import derive_key, draw_bits
-from tests.support.step_reference import scramble_word
+from tests.support.reference.integers import derive_key, draw_words, scramble_words
 
 torch = pytest.importorskip("torch")
 
@@ -21,8 +20,7 @@ ROW_COUNT = 2000
 
 def build_dropout_mask(job, layer_index, width):
     key = derive_key(job.seed, 4, 1, layer_index)
-    bases = np.array([draw_bits(key, position) % 2**32 for position in range(ROW_COUNT)])
-    words = scramble_word((bases[:, None] + np.arange(width) * 0x9E3779B9) % 2**32)
+    words = scramble_words(draw_words(key, np.arange(ROW_COUNT), width))
     mask = (words >> 16) < 65536 * (1 - float(job.model.dropout))
     # Units are dropped at the stated rate, and independently of their neighbours.
     assert mask.mean() == pytest.approx(1 - float(job.model.dropout), abs=0.01)

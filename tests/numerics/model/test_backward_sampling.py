@@ -23,8 +23,8 @@ from tests.support.network import (
     sum_slices,
 )
 from tests.support.numerics.backward_sampling import draw_case, set_weight_sums
-from tests.support.optimizer_reference import draw_bits
-from tests.support.step_reference import compute_threshold as compute_reference_threshold
+from tests.support.reference.integers import compute_digest
+from tests.support.reference_inputs import build_reference_model
 from tests.support.training_runs import build_trainer
 
 
@@ -36,8 +36,8 @@ def test_sums_and_kept_positions_equal_the_reference(seed, backend):
     assert_equal_tensors(layout, gradients, reference.totals)
     positions = reference.kept_positions
     assert 0 < len(positions) < 45
-    digest = sum(draw_bits(0, position + 1) - draw_bits(0, position) for position in positions)
-    assert summarize_backward_samples(totals) == (len(positions), f"{digest % 2**64:016x}")
+    digest = compute_digest(positions)
+    assert summarize_backward_samples(totals) == (len(positions), f"{digest:016x}")
     assert totals[LOSS_INDEX] == reference.loss_sum
 
 
@@ -95,7 +95,7 @@ def test_threshold_equals_the_reference_and_is_at_most_the_largest_error(batch_s
         job, largest_weight = replace(job, data=replace(job.data, has_weights=True)), 1
     elif class_weights:
         job, largest_weight = set_weight_sums(job, *class_weights), min(class_weights)
-    assert compute_thresholds(job)[0] == compute_reference_threshold(job)
+    assert compute_thresholds(job)[0] == build_reference_model(job).thresholds[0]
     assert compute_thresholds(job)[0] <= (largest_weight << ERROR_FRACTION) // UNIT_SAMPLE_WEIGHT
 
 

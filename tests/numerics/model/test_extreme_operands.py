@@ -17,6 +17,8 @@ from tests.support.network import (
     sum_reference,
     sum_slices,
 )
+from tests.support.reference.passes import StepOverflowError
+from tests.support.training_runs import summarize_records
 
 LARGEST_DELTA = 127 << 12
 BIAS_PER_ACTIVATION = 1 << 23
@@ -136,3 +138,38 @@ def test_batch_size_is_proven_up_to_its_bound_and_refused_above(has_weights):
     job = msgspec.structs.replace(job, global_batch_size=2**34 if has_weights else 2**37)
     with pytest.raises(OverflowRefusal, match="reduce global_batch_size"):
         prove_bounds(job, Layout(job))
+
+
+@pytest.mark.parametrize("target_count", [0, 4, 5, 256])
+def test_version_3_deltas_up_to_the_overflow_equal_the_reference(target_count, backend):
+    """Pairs of equal units cancel in the forward pass, and add up in the backward pass."""
+    options = {"numeric_column_count": 3, "categorical_cardinalities": (4,), "embedding_size": 3}
+    optimizer = {"forward_sampling": False, "backward_sampling": False}
+    job = build_job(numerics_version=3, hidden_sizes=(70, 6), optimizer=optimizer, **options)
+    job = summarize_records(job, 256, target_count)
+    layout, generator = Layout(job), np.random.default_rng(target_count)
+    tensors = build_zero_tensors(layout)
+    signs = np.resize([1, -1], 70)
+    tensors[0][:] = 127 * signs[:, None]
+    tensors[1][:] = tensors[3][:] = 100 * BIAS_PER_ACTIVATION
+    tensors[2][:], tensors[4][:], tensors[5][:] = 127 * signs, 32639, 2**31 - 1
+    batch = draw_batch(job, generator, 40)
+    batch.levels[:] = generator.integers(-1, 2, (40, 1)) * np.array([1, -1, 0])
+    batch = batch._replace(
+        labels=np.zeros((40, target_count), np.uint16) if target_count else batch.labels
+    )
+    overflow_names = []
+    for max_weight in np.geomspace(1, MAX_SAMPLE_WEIGHT, 29).astype(int):
+        batch.weights[:] = generator.integers(0, max_weight, 40, endpoint=True)
+        for first_weight in 127, 1:
+            tensors[0][:] = first_weight * signs[:, None]
+            gradients, totals = sum_slices(job, layout, load_weights(layout, tensors), batch, [7])
+            overflow = summarize_statistics(job, layout, totals).overflow
+            try:
+                assert_equal_tensors(layout, gradients, sum_reference(job, tensors, batch).totals)
+                assert overflow is None
+                overflow_names.append(None)
+            except StepOverflowError as error:
+                assert str(error) in overflow
+                overflow_names.append(str(error))
+    assert None in overflow_names and len(set(overflow_names)) > 1

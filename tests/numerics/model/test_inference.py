@@ -8,14 +8,15 @@ from exactring.numerics.model.inference import compute_logits, compute_probabili
 from exactring.numerics.model.loss import SIGMOID_TABLE, SOFTPLUS_TABLE
 from tests.support.jobs import build_job
 from tests.support.network import build_reader, draw_batch, draw_tensors, load_weights, sum_slices
-from tests.support.step_reference import compute_sigmoid, compute_softplus
 
 LOGITS = range(-3072, 3073)
 
 
 def test_loss_tables_are_correctly_rounded():
-    assert SIGMOID_TABLE.tolist() == [compute_sigmoid(logit) for logit in LOGITS]
-    assert SOFTPLUS_TABLE.tolist() == [compute_softplus(logit) for logit in LOGITS]
+    with localcontext(prec=50):
+        powers = [(Decimal(logit) / 256).exp() for logit in LOGITS]
+        assert SIGMOID_TABLE.tolist() == [round(2**14 * power / (1 + power)) for power in powers]
+        assert SOFTPLUS_TABLE.tolist() == [round(2**20 * (1 + power).ln()) for power in powers]
 
 
 def test_probabilities_are_correctly_rounded_and_clipped():

@@ -22,7 +22,7 @@ from tests.support.held_states import (
     export_tensors,
 )
 from tests.support.jobs import build_job
-from tests.support.optimizer_reference import ReferenceState
+from tests.support.reference_inputs import build_reference_run
 
 
 def build_tiny_job(steps, global_batch_size=4096, **optimizer_options):
@@ -64,11 +64,11 @@ def test_extreme_totals_and_rates_equal_the_reference(
     rates = {"learning_rate": Decimal(learning_rate), "weight_decay": Decimal(weight_decay)}
     job = build_tiny_job(5000, global_batch_size, decay="constant", warmup_steps=2, **rates)
     layout, generator = Layout(job), np.random.default_rng(global_batch_size)
-    state, reference = build_held_state(job, layout), ReferenceState(job, layout.tensors)
+    state, reference = build_held_state(job, layout), build_reference_run(job)
     for step in [*range(1, 20), *range(2040, 2080)]:
         totals = draw_extreme_totals(job, layout, generator)
         apply_totals(state, layout, step, totals)
-        constrained_count = reference.apply_totals(step, [t.ravel().tolist() for t in totals])
+        constrained_count = reference.apply_totals(step, totals)
         counts = state.get_pending_counts(state.chunk_indices)
         assert counts.sum(axis=0).tolist() == [0, constrained_count]
         state.commit()
@@ -175,10 +175,10 @@ def test_extreme_input_rates_equal_the_reference(learning_rate, input_rate):
     sizes = {"numeric_column_count": 2, "categorical_cardinalities": (), "hidden_sizes": (3, 3)}
     job = build_job(numerics_version=2, steps=5000, optimizer=optimizer, **sizes)
     layout, generator = Layout(job), np.random.default_rng(0)
-    state, reference = build_held_state(job, layout), ReferenceState(job, layout.tensors)
+    state, reference = build_held_state(job, layout), build_reference_run(job)
     for step in [*range(1, 6), *range(2046, 2052)]:
         totals = draw_extreme_totals(job, layout, generator)
         apply_totals(state, layout, step, totals)
-        reference.apply_totals(step, [total.ravel().tolist() for total in totals])
+        reference.apply_totals(step, totals)
         state.commit()
     assert_equal_to_reference(state, layout, reference)

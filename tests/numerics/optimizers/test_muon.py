@@ -13,7 +13,6 @@ from exactring.kernels.int16_matrices import MAX_SIZE, PACKED_SHAPE
 from exactring.kernels.threads import ThreadPool
 from exactring.numerics.model.checks.bounds import prove_bounds
 from exactring.numerics.optimizers import muon
-from tests.support import muon_reference
 from tests.support.held_states import (
     apply_totals,
     assert_equal_to_reference,
@@ -22,7 +21,8 @@ from tests.support.held_states import (
     export_tensors,
 )
 from tests.support.jobs import build_job
-from tests.support.optimizer_reference import ReferenceState
+from tests.support.reference.optimizer import iterate_newton_schulz
+from tests.support.reference_inputs import build_reference_run
 
 MAX_SPECTRAL_NORM = 1.265
 CONSTRAINED_MODEL = {
@@ -44,7 +44,7 @@ def build_muon_job(optimizer=(), **options):
 
 def assert_updates_equal_the_reference(job, step_count):
     layout, generator = Layout(job), np.random.default_rng(0)
-    state, reference = build_held_state(job, layout), ReferenceState(job, layout.tensors)
+    state, reference = build_held_state(job, layout), build_reference_run(job)
     dense_chunks = np.arange(layout.dense_chunk_count)
     compute_bytes = state.get_compute_bytes(dense_chunks)
     for step in range(1, step_count + 1):
@@ -52,7 +52,7 @@ def assert_updates_equal_the_reference(job, step_count):
         if job.optimizer.algorithm == "muon":
             totals[2] = draw_totals(layout, generator, bit_count=[3, 30, 58, 20][step % 4])[2]
         compute_bytes += apply_totals(state, layout, step, totals)[0]
-        constrained_count = reference.apply_totals(step, [t.ravel().tolist() for t in totals])
+        constrained_count = reference.apply_totals(step, totals)
         counts = state.get_pending_counts(state.chunk_indices)
         assert counts.sum(axis=0).tolist() == [0, constrained_count]
         state.commit()
@@ -100,7 +100,7 @@ def test_coherent_rounding_errors_stay_within_the_spectral_bound(monkeypatch, ba
         assert 0.5 < np.linalg.norm(result / 2**14) <= MAX_SPECTRAL_NORM
     for value in range(-16384, 16385, 128):
         values = np.array([[value, 0, 1], [0, 1, 0]])
-        np.testing.assert_array_equal(orthogonalize(values), muon_reference.orthogonalize(values))
+        np.testing.assert_array_equal(orthogonalize(values), iterate_newton_schulz(values))
 
 
 def test_spectral_bound_is_inductive_for_any_rounding_errors():

@@ -1,1 +1,4 @@
-"""All numerics versions in plain NumPy, written from docs/reference alone. Nothing here imports exactring."""
+"""All numerics versions in plain NumPy, written from docs/reference alone.
+
+Nothing here imports exactring. Change it only to follow a change of the manual.
+"""

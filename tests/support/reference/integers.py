@@ -6,7 +6,7 @@ POWERS_OF_TWO = 1 << np.arange(63)
 
 
 def shift_right(values, count):
-    """Returns `values >> count`. A negative count shifts to the left."""
+    """Return `values >> count`. A negative count shifts to the left."""
     return values << np.maximum(-count, 0) >> np.clip(count, 0, 63)
 
 
@@ -23,7 +23,7 @@ def get_bit_length(values):
 
 
 def multiply_matrices(left, right):
-    """Returns the exact product. float64 is exact, and much faster, while every partial sum is below 2^53."""
+    """Return the exact product. float64 is much faster, and exact for sums below 2^53."""
     bound = int(np.abs(left).max(initial=0)) * int(np.abs(right).max(initial=0)) * left.shape[1]
     assert bound < 2**63
     if bound >= 2**53:
@@ -48,12 +48,14 @@ def derive_key(*counters):
 
 
 def extract_bits(words, start, count):
-    """Returns `count` bits of each uint64, from bit `start` on, as int64."""
+    """Return `count` bits of each uint64, from bit `start` on, as int64."""
     return (words >> np.asarray(start).astype(np.uint64) & np.uint64(2**count - 1)).astype(np.int64)
 
 
 def draw_words(key, positions, unit_count):
-    return (extract_bits(draw(key, positions), 0, 32)[:, None] + np.arange(unit_count) * 0x9E3779B9) % 2**32
+    return (
+        extract_bits(draw(key, positions), 0, 32)[:, None] + np.arange(unit_count) * 0x9E3779B9
+    ) % 2**32
 
 
 def scramble_words(words):
@@ -62,7 +64,7 @@ def scramble_words(words):
 
 
 def draw_is_kept(key, positions, shifts):
-    """Returns `draw(key, position) < 2^(64 - shift)`."""
+    """Return `draw(key, position) < 2^(64 - shift)`."""
     return extract_bits(draw(key, positions), 1, 63) >> (63 - shifts) == 0
 
 

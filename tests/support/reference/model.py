@@ -1,4 +1,4 @@
-"""A network's settings, tensors, bounds and initial weights: docs/reference/{numerics,optimizer,hashes}.md."""
+"""A network's settings, tensors, bounds and initial weights: numerics.md and optimizer.md."""
 
 import math
 from dataclasses import dataclass, replace
@@ -7,18 +7,12 @@ from functools import cached_property
 
 import numpy as np
 
-from .integers import derive_key, draw, extract_bits, round_shift
+from tests.support.reference.data import list_dataset_ranges
+from tests.support.reference.integers import derive_key, draw, extract_bits, round_shift
 
-RATE_KEYS = [f"{prefix}learning_rate" for prefix in ("", "input_", "hidden_", "level_", "embedding_")]
-
-
-@dataclass(frozen=True)
-class TargetTotals:
-    kind: str
-    count: int
-    positives: int
-    weight_sum: int
-    positive_weight: int
+RATE_KEYS = [
+    f"{prefix}learning_rate" for prefix in ("", "input_", "hidden_", "level_", "embedding_")
+]
 
 
 @dataclass(frozen=True)
@@ -46,17 +40,19 @@ class Tensor:
         else:
             height, width = (1, 65536) if row_count == 1 else (256, 256)
         rows, columns = range(0, row_count, height), range(0, column_count, width)
-        return [np.s_[row : row + height, column : column + width] for row in rows for column in columns]
+        return [
+            np.s_[row : row + height, column : column + width] for row in rows for column in columns
+        ]
 
 
 @dataclass(frozen=True)
 class Model:
-    """`job` is the content of job.json. The other fields follow from the included records."""
-
-    job: dict
-    totals: tuple[TargetTotals, ...]
-    included_count: int
+    job: dict  # The content of job.json.
     is_pilot: bool = False
+
+    @property
+    def prefix(self):
+        return "pilot." if self.is_pilot else ""
 
     @property
     def version(self):
@@ -89,10 +85,31 @@ class Model:
         return np.isin(self.input_columns, selection or self.input_columns)
 
     @cached_property
+    def counts(self):
+        """The totals of the included records."""
+        data = self.job["data"]
+        included_count = data["record_count"] - sum(
+            stop - start for start, stop in list_dataset_ranges(data)
+        )
+        return self.job.get("training_counts", data | {"record_count": included_count})
+
+    @property
+    def targets(self):
+        return self.counts.get("targets", [self.counts])
+
+    @property
+    def epoch_size(self):
+        return self.job.get("training_counts", self.job["data"])["record_count"]
+
+    @cached_property
     def mean_weight_bits(self):
         """`w` of version 2."""
-        weight_sum, count = sum(total.weight_sum for total in self.totals), sum(total.count for total in self.totals)
-        return (weight_sum // max(count, 1)).bit_length() - 9
+        if "weight_sums" not in self.targets[0]:
+            return 0
+        weight_sum = sum(sum(target["weight_sums"]) for target in self.targets)
+        return (
+            weight_sum // max(sum(target["record_count"] for target in self.targets), 1)
+        ).bit_length() - 9
 
     @property
     def weight_shift(self):
@@ -108,16 +125,25 @@ class Model:
     def thresholds(self):
         limit = math.floor(self.get_fraction("optimizer", "sampling_threshold", "0.375") * 2**14)
         thresholds = []
-        for total in self.totals:
-            negatives = total.count - total.positives
-            rare_count = min(total.positives, negatives)
-            unit = math.isqrt(math.isqrt(2**40 * self.job["global_batch_size"] * rare_count // self.included_count))
-            weight = min(
-                total.positive_weight // max(total.positives, 1),
-                (total.weight_sum - total.positive_weight) // max(negatives, 1),
+        for target in self.targets:
+            class_counts = (
+                target["record_count"] - target["positive_count"],
+                target["positive_count"],
             )
-            weight = weight if self.job["data"]["has_weights"] else 256
-            thresholds.append(0 if total.kind == "fraction" else min(unit, limit) * weight // 256 >> self.weight_shift)
+            power = (
+                2**40
+                * self.job["global_batch_size"]
+                * min(class_counts)
+                // self.counts["record_count"]
+            )
+            unit = 0 if target.get("is_fraction") else min(math.isqrt(math.isqrt(power)), limit)
+            weight = 1 if self.job["data"]["has_weights"] else 256
+            if "weight_sums" in target:
+                weight = min(
+                    total // max(count, 1)
+                    for total, count in zip(target["weight_sums"], class_counts, strict=True)
+                )
+            thresholds.append(unit * weight // 256 >> self.weight_shift)
         return np.array(thresholds)
 
     def is_residual(self, layer):
@@ -131,33 +157,79 @@ class Model:
     def tensors(self):
         """The tensors by name in canonical order, without those of a pilot."""
         tensors, width, fan_in = [], len(self.input_columns), int(self.is_input_selected.sum())
-        for layer, size in enumerate([*self.hidden_sizes, len(self.totals)]):
+        for layer, size in enumerate([*self.hidden_sizes, len(self.targets)]):
             name, half_bits = self.get_layer_name(layer), (fan_in.bit_length() - 1) // 2
-            formats = (half_bits + 12, 32639, 19) if name == "output" else (half_bits + 4, 127, 17 + (layer == 0))
-            tensors.append(Tensor(f"{name}.weight", (size, width), "weight", *formats, layer, fan_in))
-            tensors.append(Tensor(f"{name}.bias", (1, size), "bias", sum_fraction=14 if name == "output" else 12))
+            formats = (
+                (half_bits + 12, 32639, 19)
+                if name == "output"
+                else (half_bits + 4, 127, 17 + (layer == 0))
+            )
+            tensors.append(
+                Tensor(f"{name}.weight", (size, width), "weight", *formats, layer, fan_in)
+            )
+            tensors.append(
+                Tensor(
+                    f"{name}.bias", (1, size), "bias", sum_fraction=14 if name == "output" else 12
+                )
+            )
             width = fan_in = size
         if self.version > 1 and self.numeric_count:
             tensors.append(
-                Tensor("levels.increments", (self.numeric_count, 33 * self.channel_count), "increments", 7, 127, 17)
+                Tensor(
+                    "levels.increments",
+                    (self.numeric_count, 33 * self.channel_count),
+                    "increments",
+                    7,
+                    127,
+                    17,
+                )
             )
-            tensors.append(Tensor("levels.offsets", (self.numeric_count, 256), "offsets", 7, 127, 14))
-        shapes = zip(self.job["data"]["categorical_cardinalities"], self.job["model"]["embedding_sizes"], strict=True)
-        tensors += [Tensor(f"embedding.{index}", shape, "embedding", 6, 127, 12) for index, shape in enumerate(shapes)]
+            tensors.append(
+                Tensor("levels.offsets", (self.numeric_count, 256), "offsets", 7, 127, 14)
+            )
+        shapes = zip(
+            self.job["data"]["categorical_cardinalities"],
+            self.job["model"]["embedding_sizes"],
+            strict=True,
+        )
+        tensors += [
+            Tensor(f"embedding.{index}", shape, "embedding", 6, 127, 12)
+            for index, shape in enumerate(shapes)
+        ]
         return {tensor.name: tensor for tensor in tensors}
 
     def derive_pilot(self):
-        """Returns the model of the pilot job, or None without forward sampling."""
+        """Return the model of the pilot job, or None without forward sampling."""
         data, model, optimizer = self.job["data"], self.job["model"], self.job["optimizer"]
         if not optimizer.get("forward_sampling"):
             return None
         pilot = optimizer["pilot"]
-        row_counts = [min(cardinality, pilot["max_row_count"]) for cardinality in data["categorical_cardinalities"]]
-        model = {"hidden_sizes": pilot["hidden_sizes"], "residual": False, "columns": model.get("columns", [])}
+        row_counts = [
+            min(cardinality, pilot["max_row_count"])
+            for cardinality in data["categorical_cardinalities"]
+        ]
+        model = {
+            "hidden_sizes": pilot["hidden_sizes"],
+            "residual": False,
+            "columns": model.get("columns", []),
+        }
         model["embedding_sizes"] = [pilot["embedding_size"]] * len(row_counts)
-        optimizer = optimizer | dict.fromkeys(RATE_KEYS, pilot["learning_rate"]) | {"backward_sampling": False}
-        optimizer |= {"algorithm": "adamw", "beta1": "0.875", "weight_decay": "0.125", "input_epsilon": "0"}
-        sections = {"data": data | {"categorical_cardinalities": row_counts}, "model": model, "optimizer": optimizer}
+        optimizer = (
+            optimizer
+            | dict.fromkeys(RATE_KEYS, pilot["learning_rate"])
+            | {"backward_sampling": False}
+        )
+        optimizer |= {
+            "algorithm": "adamw",
+            "beta1": "0.875",
+            "weight_decay": "0.125",
+            "input_epsilon": "0",
+        }
+        sections = {
+            "data": data | {"categorical_cardinalities": row_counts},
+            "model": model,
+            "optimizer": optimizer,
+        }
         return replace(self, job=self.job | sections, is_pilot=True)
 
     @cached_property
@@ -167,11 +239,11 @@ class Model:
         return {item["index"]: 1 if item["direction"] == "increasing" else -1 for item in items}
 
     def list_signs(self, layer):
-        """Returns the signs of the inputs of `layer`; H + 1 gives those of the logits."""
+        """Return the signs of the inputs of `layer`; H + 1 gives those of the logits."""
         if layer == 0:
             return np.array([self.constraints.get(column, 0) for column in self.input_columns])
         if layer > len(self.hidden_sizes):
-            return np.ones(len(self.totals), np.int64)
+            return np.ones(len(self.targets), np.int64)
         units = np.arange(size := self.hidden_sizes[layer - 1])
         return (1 - units % 2 * 2) * (units < min(size - size // 4, 256)) * bool(self.constraints)
 
@@ -181,7 +253,10 @@ class Model:
         return {name: self._compute_bounds(tensor) for name, tensor in self.tensors.items()}
 
     def _compute_bounds(self, tensor):
-        minimum, maximum = np.full(tensor.shape, -tensor.master_limit), np.full(tensor.shape, tensor.master_limit)
+        minimum, maximum = (
+            np.full(tensor.shape, -tensor.master_limit),
+            np.full(tensor.shape, tensor.master_limit),
+        )
         constrained_columns = list(self.constraints)
         if tensor.kind == "weight":
             input_signs = self.list_signs(tensor.layer)
@@ -199,11 +274,16 @@ class Model:
 
     def initialize_masters(self):
         tensors = enumerate(self.tensors.values())
-        return {tensor.name: np.clip(self._draw_masters(k, tensor), *self.bounds[tensor.name]) for k, tensor in tensors}
+        return {
+            tensor.name: np.clip(self._draw_masters(k, tensor), *self.bounds[tensor.name])
+            for k, tensor in tensors
+        }
 
     def _draw_masters(self, tensor_index, tensor):
         def draw_uniform(bound):
-            words = draw(derive_key(self.job["seed"], 1, tensor_index), np.arange(math.prod(tensor.shape)))
+            words = draw(
+                derive_key(self.job["seed"], 1, tensor_index), np.arange(math.prod(tensor.shape))
+            )
             return (extract_bits(words, 32, 32) * 2 * bound >> 32).reshape(tensor.shape) - bound
 
         def compute_log(count):
@@ -212,7 +292,19 @@ class Model:
         if tensor.kind == "embedding":
             return draw_uniform(1 << 24 if self.version == 1 else 1 << 25)
         if tensor.name == "output.bias":
-            return 726817 * np.array([[compute_log(t.positives) - compute_log(t.count - t.positives) for t in self.totals]])
+            has_matrix = "targets" in self.counts
+            counts = [
+                (t["positive_count"], t["record_count"] if has_matrix else self.epoch_size)
+                for t in self.targets
+            ]
+            return 726817 * np.array(
+                [
+                    [
+                        compute_log(positives) - compute_log(count - positives)
+                        for positives, count in counts
+                    ]
+                ]
+            )
         if tensor.kind != "weight":
             return np.zeros(tensor.shape, np.int64)
         is_residual, variance_bits = self.job["model"]["residual"], 56
@@ -224,8 +316,18 @@ class Model:
             return draws
         input_signs = self.list_signs(tensor.layer)
         if tensor.layer == 0:
-            unit_columns = np.array(list(self.constraints))[np.arange(len(draws)) // 2 % len(self.constraints)]
+            unit_columns = np.array(list(self.constraints))[
+                np.arange(len(draws)) // 2 % len(self.constraints)
+            ]
             magnitudes = 4 * abs(draws) * (unit_columns[:, None] == self.input_columns)
         else:
-            magnitudes = abs(draws) * min(bound, 2 ** (28 if is_residual else 30) // np.count_nonzero(input_signs)) // bound
-        return np.where(input_signs != 0, np.outer(self.list_signs(tensor.layer + 1), input_signs) * magnitudes, draws)
+            magnitudes = (
+                abs(draws)
+                * min(bound, 2 ** (28 if is_residual else 30) // np.count_nonzero(input_signs))
+                // bound
+            )
+        return np.where(
+            input_signs != 0,
+            np.outer(self.list_signs(tensor.layer + 1), input_signs) * magnitudes,
+            draws,
+        )
