@@ -1,6 +1,5 @@
 """A worker's part in one generation: connect, load, train, and say why it ended."""
 
-import functools
 import logging
 import os
 from collections.abc import Callable
@@ -26,6 +25,7 @@ from exactring.cluster.worker.executor_setup import (
 from exactring.cluster.worker.leader.reporter import Reporter
 from exactring.cluster.worker.pages.page_exchange import Peers
 from exactring.cluster.worker.pages.page_prefetch import PagePrefetcher
+from exactring.cluster.worker.phase_timer import PhaseTimer
 from exactring.cluster.worker.resources import Resources, Send
 from exactring.cluster.worker.state.loading import (
     ChunkLoader,
@@ -44,7 +44,7 @@ from exactring.step.collective.plan import RingPlan
 from exactring.step.executor import StepExecutor
 from exactring.step.pipeline import SliceSource
 from exactring.storage.commit_record import Failure
-from exactring.system import failpoints, tracing
+from exactring.system import failpoints
 from exactring.transport.endpoint import Endpoint
 from exactring.transport.errors import ChecksumError, LinkError, RingAborted, RingError
 from exactring.transport.relays import RELAY_TABLE
@@ -131,10 +131,10 @@ class WorkerGeneration:
         resources, start, plan = self._resources, self._start, self.plan
         if hash_job(plan.job) != plan.job_hash:
             raise CorruptionError(f"the job of the plan does not have the hash {plan.job_hash}")
-        trace = functools.partial(tracing.trace_block, generation=self.number)
+        timer = PhaseTimer(self.number)
         ring_plan = build_ring_plan(plan)
         self._install_detours()
-        with trace("delete saves"), resources.watchdog.watch_operation():
+        with timer.measure_phase("delete_saves"), resources.watchdog.watch_operation():
             resources.history.begin_generation(
                 (plan.run_id, start.generation),
                 plan.step,
@@ -142,13 +142,14 @@ class WorkerGeneration:
                 start.last_recorded_step,
             )
         chunks = np.flatnonzero((ring_plan.holders == start.rank).any(axis=1)).tolist()
-        with trace("reserve chunks"):
+        with timer.measure_phase("reserve_chunks"):
             layout, held_state = retained_state.begin_generation(start, plan, chunks)
-        engine = get_engine(plan, layout)
-        if isinstance(engine.source, PagePrefetcher):
-            peers = Peers(plan.members, start.rank, resources.tls, self.cancellation)
-            engine.source.begin_generation(peers)
-        with trace("create executor"):
+        with timer.measure_phase("open_data"):
+            engine = get_engine(plan, layout)
+            if isinstance(engine.source, PagePrefetcher):
+                peers = Peers(plan.members, start.rank, resources.tls, self.cancellation)
+                engine.source.begin_generation(peers)
+        with timer.measure_phase("create_executor"):
             connected_executor = self.standby.take_executor() if self.standby else None
             self.executor = executor = connected_executor or create_executor(
                 endpoint, ring_plan, start.rank, engine, (layout, held_state)
@@ -173,21 +174,21 @@ class WorkerGeneration:
             if self.has_trained and source is engine:  # otherwise the peers may not serve data yet
                 loop.start_first_read()
             # Each dial and each fetch has its own timeout.
-            with trace("connect"), resources.watchdog.declare_wait("peers"):
+            with timer.measure_phase("connect"), resources.watchdog.declare_wait("peers"):
                 if connected_executor is None:
                     executor.connect()
                 elif executor.context.held_state is not held_state:
                     raise RingAborted(f"the state was dropped after attempt {plan.attempt} began")
             loader = ChunkLoader(resources, start, plan, self.cancellation)
-            with trace("load"), resources.watchdog.declare_wait("peers"):
+            with timer.measure_phase("load"), resources.watchdog.declare_wait("peers"):
                 loader.load_chunks(layout, held_state, retained_state.loaded_chunks, self._prefetch)
-            with trace("check"):
+            with timer.measure_phase("check"):
                 loop.check_weights()
-            with trace("release chunks"):
+            with timer.measure_phase("release_chunks"):
                 retained_state.release_chunks(chunks)
-            loop.run_steps()
+            loop.run_steps(timer)
         finally:
-            with trace("close"):
+            with timer.measure_phase("close"):
                 executor.close()
                 loop.close()
             entries = retained_state.entries

@@ -12,6 +12,7 @@ from exactring.cluster.protocol import (
     Start,
     Timings,
 )
+from exactring.cluster.worker.phase_timer import PhaseTimer
 from exactring.cluster.worker.resources import Resources, Send
 from exactring.cluster.worker.state.retained_state import RetainedTrainingState
 from exactring.cluster.worker.state.saving import SaveFlags, Saver, is_end_due, is_save_due
@@ -84,27 +85,29 @@ class StepLoop:
             names = [tensor.name for tensor in self._layout.tensors]
             raise MismatchError(describe_mismatch(entries[-1], actual, names))
 
-    def run_steps(self) -> None:
+    def run_steps(self, timer: PhaseTimer) -> None:
         """Save the starting step unless skipped, and train until the generation ends."""
         plan, step = self._plan, self._plan.step
         is_last = step >= plan.last_step
         if plan.last_step > max(step, self._start.last_recorded_step or 0):
             with suppress(OSError), self._resources.watchdog.watch_operation():  # a save reports it
                 mark_run_resumed(self._resources.settings.data_directory)
-        if plan.first_save != "skipped":
-            self._save(is_last)
-        if plan.first_save == "blocking":
-            self._saver.wait_until_published()
+        with timer.measure_phase("save"):
+            if plan.first_save != "skipped":
+                self._save(is_last)
+            if plan.first_save == "blocking":
+                self._saver.wait_until_published()
         started_at_s = time.monotonic()
         if not is_last:
             cursor = self._retained_state.entries[-1].data_cursor
-            self._pipeline.prepare_first_step(step + 1, cursor)
+            with timer.measure_phase("read"):
+                self._pipeline.prepare_first_step(step + 1, cursor)
         end_step = None
         while not is_last:
             step, self.step_started_at_s = step + 1, started_at_s
             overflow, flags = self._run_step(step)
             if step == plan.step + 1 and self._start.rank == 0:
-                self._send(FirstStepCompleted(self._start.generation))
+                self._send(FirstStepCompleted(self._start.generation, timer.durations_s))
             previous_s, started_at_s = started_at_s, time.monotonic()
             self.recent_step_s = max(
                 _STEP_TIME_DECAY * self.recent_step_s, started_at_s - previous_s

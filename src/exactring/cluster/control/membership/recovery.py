@@ -336,7 +336,7 @@ class Recovery:
         elif isinstance(message, protocol.FirstStepCompleted):
             generation.is_training = True
             self._losses.record_first_step(generation)
-            self._context.log("training_resumed")
+            self._context.log("training_resumed", phases_s=message.phases_s)
 
     def _receive_failure(self, worker: Worker, message: GenerationFailed) -> None:
         generation = self.generation or self._previous

@@ -28,6 +28,7 @@ from exactring.errors import ExactringError
 from exactring.job.spec import Job
 from exactring.numerics.sampling.schedule import Schedule
 from exactring.object_store import StoreUnavailableError
+from exactring.system import tracing
 from exactring.system.background import start_daemon_call
 from exactring.transport.connection import Connection
 from exactring.transport.endpoint import TlsContexts
@@ -230,9 +231,12 @@ class PagePrefetcher:
 
         def fetch_window() -> Window:
             exchange = generation.exchange.result()
+            start_s = time.monotonic()
             window = allocate_window(self._schedule, exchange.cache, extent)
             rows = copy_known_pages(window.table, known)
             generation.retry_until_available(lambda: exchange.fill_rows(window.table, rows))
+            step_count = len(window.extent.steps)
+            tracing.record_span("pages", start_s, step_count=step_count, page_count=len(rows))
             return window
 
         return _Fetch(extent, generation.fetch_threads.submit(fetch_window))
