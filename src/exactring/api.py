@@ -38,6 +38,7 @@ from exactring.scoring.loaded_model import ModelPackage, open_model
 from exactring.scoring.metrics import Metrics
 from exactring.scoring.prediction import Model, evaluate_model, predict_probabilities
 from exactring.scoring.requirements import assign_targets, check_requirements, parse_requirements
+from exactring.scoring.validation import enable_validation
 from exactring.system.decimal_contexts import build_context
 from exactring.tuning.job_writer import InitResult, write_job_file
 from exactring.tuning.next_job import write_next_job_file
@@ -137,12 +138,14 @@ def train(
     threads: int | None = None,
     machines: int | None = None,
     options: RunOptions | None = None,
+    validate: PathName | Sequence[PathName] = (),
     dataset: PathName | None = None,
     credentials: PathName | None = None,
     on_status: Callable[[Status], None] | None = None,
 ) -> Status:
     """Train or resume the job file or bundle job on this host, and return the final status.
 
+    validate names the files or tables on which up to 16 steps are evaluated, for step="best".
     on_status is called a few times a second. An exception from it, or KeyboardInterrupt, ends the
     cluster; calling train again resumes from the saved step.
     """
@@ -150,6 +153,8 @@ def train(
     values = {name: convert_to_builtin(value) for name, value in vars(options).items()}
     options = dataclasses.replace(RunOptions(**values), backup_path=_to_path(options.backup_path))
     run = load_run_settings(parse_path(job), options, directory, dataset=_to_path(dataset))
+    if paths := _to_paths(validate, "validate"):
+        run = enable_validation(run, directory, paths)
     settings = LocalClusterSettings(
         run=run,
         run_directory=directory,
@@ -328,15 +333,13 @@ def write_predictions(
     scheduler: str | None = None,
 ) -> prediction_files.Prediction:
     """Write the file of `exactring predict`. Unlike predict, it keeps no scores in memory."""
-    names = [inputs] if isinstance(inputs, str | os.PathLike) else inputs
-    if not isinstance(names, Sequence) or not all(isinstance(x, str | os.PathLike) for x in names):
-        raise InputError("inputs must be paths; for rows in memory, call predict")
+    paths = _to_paths(inputs, "inputs", "; for rows in memory, call predict")
     if isinstance(keys, str) or reasons < 0:
         raise InputError(f"keys = {keys!r} must be a list, and reasons = {reasons} at least 0")
     with _open_model(run, step, credentials, scheduler) as model:
         return prediction_files.write_predictions(
             model,
-            list(map(parse_path, names)),
+            paths,
             parse_path(output),
             key_names=convert_to_builtin(keys),
             reason_count=convert_to_builtin(reasons),
@@ -353,6 +356,13 @@ def _open_model(
 ) -> ModelPackage:
     name = str(run) if isinstance(run, Path) else os.fspath(run)
     return open_model(name, _to_path(credentials), convert_to_builtin(step), None, scheduler)
+
+
+def _to_paths(value: PathName | Sequence[PathName], name: str, advice: str = "") -> list[Path]:
+    names = [value] if isinstance(value, str | os.PathLike) else value
+    if not isinstance(names, Sequence) or not all(isinstance(x, str | os.PathLike) for x in names):
+        raise InputError(f"{name} must be paths{advice}")
+    return list(map(parse_path, names))
 
 
 def _to_path(name: PathName | None) -> Path | None:

@@ -13,7 +13,9 @@ from exactring.object_store import S3Path, parse_path
 from exactring.system.locks import DirectoryLock, is_directory_locked
 from tests.support.commands import (
     ENDLESS_STEP_COUNT,
+    list_events,
     run_command,
+    run_json_command,
     start_command,
     wait_for_progress,
     write_job_file,
@@ -63,30 +65,29 @@ def train_week(tmp_path):
 
 
 @pytest.mark.slow
-def test_refused_job_does_not_replace_the_best_checkpoint(tmp_path, train_week):
+def test_refused_job_does_not_replace_the_best_step(tmp_path, train_week):
     train_week(1)
-    expected = read_files(tmp_path / "run/best")
+    expected = list_events(tmp_path / "run/coordinator", "validation")
     train_week(2, exit_code=2)
-    assert read_files(tmp_path / "run/best") == expected
+    assert list_events(tmp_path / "run/coordinator", "validation") == expected != []
 
 
 @pytest.mark.slow
-def test_damaged_best_record_blocks_only_the_best_step_until_the_next_validation(
-    tmp_path, train_week
-):
+def test_a_lost_event_log_blocks_only_the_best_step_until_the_next_validation(tmp_path, train_week):
     def export_step(step, **options):
         output = tmp_path / f"bundle-{step}"
         return run_command(
             "export", tmp_path / "run", "--step", step, "--output", output, **options
         )
 
-    train_week(1, "--until-step", 10, "--archive-interval", 5)
-    for path in tmp_path.glob("run/best/**/best.json"):
-        os.truncate(path, 20)
-    export_step(5)
-    assert "best.json" in export_step("best", exit_code=2).stderr
+    train_week(1)
+    expected = run_json_command("status", tmp_path / "run")["best_step"]
+    os.truncate(tmp_path / "run/coordinator/events.jsonl", 20)
+    export_step(4)
+    assert "--validate" in export_step("best", exit_code=2).stderr
     train_week(1)
     export_step("best")
+    assert run_json_command("verify", tmp_path / "bundle-best")["step"] == expected
 
 
 @pytest.mark.parametrize("url", ["s3a://bucket/path", "gs://bucket", "abfss://a@b/c", "file:///c"])
@@ -121,10 +122,10 @@ def test_forked_child_does_not_keep_a_closed_lock(tmp_path):
 @pytest.mark.slow
 def test_train_on_a_directory_in_use_does_not_validate(tmp_path, train_week):
     train_week(1, "--until-step", 10, steps=ENDLESS_STEP_COUNT)
-    expected = read_files(tmp_path / "run/best")
+    expected = list_events(tmp_path / "run/coordinator", "validation")
     arguments = "train", tmp_path / "job.toml", "--run-dir", tmp_path / "run", "--threads", 1
     with start_command(*arguments):
         wait_for_progress(tmp_path / "run")
         result = run_command(*arguments, "--validate", tmp_path / "2.csv", exit_code=2)
     assert "in use" in result.stderr
-    assert read_files(tmp_path / "run/best") == expected
+    assert list_events(tmp_path / "run/coordinator", "validation") == expected != []

@@ -6,43 +6,29 @@ import subprocess
 import pytest
 
 from exactring import api
-from exactring.saved_state.best_checkpoint import BestCheckpoint, BestRecord
+from exactring.compat.directories.best_checkpoint import BestRecord, read_best_record
+from exactring.errors import InputError
+from exactring.storage.checksummed_json import encode_value
 from exactring.storage.commit_record import CheckpointId
 from tests.support.commands import COMMAND, COMMAND_TIMEOUT_S, write_job_file
 
 
-def test_no_flipped_bit_of_the_best_record_deletes_the_best_checkpoint(tmp_path):
-    best, hashes = BestCheckpoint(tmp_path), {"chain_hash": "1" * 64, "rows_hash": "2" * 64}
-    best.store.write_manifest(102, b"manifest")
+def test_a_damaged_or_deleted_best_record_of_an_earlier_release_is_read_from_its_copy(tmp_path):
+    assert read_best_record(tmp_path, is_required=True) is None
+    hashes = {"chain_hash": "1" * 64, "rows_hash": "2" * 64}
     record = BestRecord(checkpoint=CheckpointId(102, "0" * 64), log_loss=0.5, **hashes)
-    best.offer_record(record)
-    content = (path := tmp_path / "best/best.json").read_bytes()
+    path, copy_path = tmp_path / "best/best.json", tmp_path / "best/step-000000102/best.json"
+    copy_path.parent.mkdir(parents=True)
+    copy_path.write_bytes(content := encode_value(record) + b"\n")
+    assert read_best_record(tmp_path, is_required=True) == record
     for bit_index in range(8 * len(content)):
         path.write_bytes((int.from_bytes(content) ^ 1 << bit_index).to_bytes(len(content)))
-        best.delete_candidates()
-        assert (best.read_record(), any(tmp_path.rglob("*.manifest"))) == (record, True)
-
-
-def test_a_deleted_best_record_is_read_from_its_copy(tmp_path):
-    best, hashes = BestCheckpoint(tmp_path), {"chain_hash": "1" * 64, "rows_hash": "2" * 64}
-    assert best.read_record(is_required=True) is None
-    best.store.write_manifest(102, b"manifest")
-    record = BestRecord(checkpoint=CheckpointId(102, "0" * 64), log_loss=0.5, **hashes)
-    best.offer_record(record)
-    (tmp_path / "best/best.json").unlink()
-    best.delete_candidates()
-    assert (best.read_record(), any(tmp_path.rglob("*.manifest"))) == (record, True)
-
-
-def test_a_superseded_best_checkpoint_is_deleted_with_its_record(tmp_path):
-    best, hashes = BestCheckpoint(tmp_path), {"chain_hash": "1" * 64, "rows_hash": "2" * 64}
-    for step in (10, 20):
-        best.store.write_manifest(step, b"manifest")
-        checkpoint = CheckpointId(step, "0" * 64)
-        best.offer_record(BestRecord(checkpoint=checkpoint, log_loss=1 / step, **hashes))
-        best.delete_candidates()
-    assert [path.name for path in best.store.list_step_directories()] == ["step-000000020"]
-    assert (tmp_path / "best/step-000000020/best.json").exists()
+        assert read_best_record(tmp_path, is_required=True) == record
+    copy_path.unlink()
+    path.write_bytes(content[:20])
+    assert read_best_record(tmp_path, is_required=False) is None
+    with pytest.raises(InputError, match=r"best\.json"):
+        read_best_record(tmp_path, is_required=True)
 
 
 def test_export_takes_damaged_manifests_from_the_machines(tmp_path):

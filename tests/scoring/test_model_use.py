@@ -137,14 +137,13 @@ def test_the_best_validated_checkpoint_outlasts_retention_and_restarts(loan_run,
     metrics = run_json_command("evaluate", run, path, "--step", "best")
     assert (metrics["step"], metrics["log_loss"]) == (best["step"], best["log_loss"])
     assert api.export(run, tmp_path / "bundle", step="best").weights_hash == best["weights_hash"]
-    assert len(list((run / "best").glob("step-*"))) == 1
     run_command("train", loan_run.job_path, "--run-dir", run, "--validate", holdout)
     assert api.load_model(run, step="best").step >= 9
 
 
 def test_the_best_step_needs_a_validated_run(loan_run, holdout):
-    for run, message in ((loan_run.run_directory, "train --validate"), (loan_run.bundle, "export")):
-        with pytest.raises(InputError, match=f"--step best needs .*{message}"):
+    for run in (loan_run.run_directory, loan_run.bundle):
+        with pytest.raises(InputError, match="--step best needs a run with --validate"):
             api.load_model(run, step="best")
     result = run_command("evaluate", loan_run.bundle, holdout, "--step", "last", exit_code=2)
     assert "--step 'last' is neither" in result.stderr

@@ -70,7 +70,10 @@ def export_signed_bundle(
     credentials: Path | None,
     signing_key: SigningKey | None,
     step: Step = None,
+    *,
+    awaits_validation: bool = False,
 ) -> Verification:
+    """With awaits_validation, the event log is copied once the saved step is validated."""
     source = open_saved_run(run, credentials, step)
     if isinstance(source, BundleSource) and source.step != source.bundle.summary.step:
         raise InputError(f"--step {step}: a bundle is copied whole; export that step from the run")
@@ -88,7 +91,7 @@ def export_signed_bundle(
             if signing_key is None:
                 return copy
         else:
-            problems = _write_bundle(source, writer)
+            problems = _write_bundle(source, writer, awaits_validation)
         _seal_bundle(writer, signing_key)
         bundle = Bundle(directory)
         verification = check_bundle(bundle, streamed_names=writer.checksums.keys())
@@ -133,7 +136,9 @@ def _report_export(
     return verification
 
 
-def _write_bundle(source: ClusterSource, writer: BundleWriter) -> list[str]:
+def _write_bundle(
+    source: ClusterSource, writer: BundleWriter, awaits_validation: bool
+) -> list[str]:
     """Return, for each archive that the bundle lacks, the cause."""
     directory, file_copies = writer.directory, dict[str, Future[None]]()
 
@@ -176,6 +181,8 @@ def _write_bundle(source: ClusterSource, writer: BundleWriter) -> list[str]:
         write_durably(directory / LINEAGE_NAME, lineage)
     write_durably(directory / JOB_NAME, _encode_document(job))
     write_durably(directory / LEDGER_NAME, encode_entries(history.entries))
+    if awaits_validation:
+        source.wait_for_validation()
     write_durably(directory / EVENTS_NAME, source.read_events())
     summary = _summarize_history(history, checkpoints, dataset_path)
     write_durably(directory / SUMMARY_NAME, _encode_document(summary))

@@ -52,7 +52,7 @@ def find_exported_status(
     elif (signer := check_bundle(bundle).signer) != compute_signer(signing_key):
         problem = f"whose signer is {signer or 'nobody'}, unlike --signing-key"
     else:
-        return status
+        return bundle.read_full_status()
     raise InputError(f"--output {output_directory} already has a bundle {problem}")
 
 
@@ -66,7 +66,9 @@ def _check_writable(output_directory: Path) -> None:
             raise InputError(f"cannot write --output {output_directory}: {error}") from error
 
 
-def run_export(parent_pid: str, url: str, output_directory: str, credentials: str) -> int:
+def run_export(
+    parent_pid: str, url: str, output_directory: str, credentials: str, validates: str = ""
+) -> int:
     """Read the signing key, if any, from standard input. Print the bundle hash or the error."""
     exit_with_parent(int(parent_pid))
     configure_logging("export")
@@ -77,6 +79,7 @@ def run_export(parent_pid: str, url: str, output_directory: str, credentials: st
             parse_path(output_directory),
             Path(credentials) if credentials else None,
             signing_key,
+            awaits_validation=bool(validates),
         )
     except (ExactringError, OSError) as error:
         sys.stdout.write(str(error))

@@ -1,7 +1,6 @@
 """The commands that start processes: train, coordinator and worker."""
 
 import socket
-from contextlib import ExitStack
 from dataclasses import replace
 from pathlib import Path
 from typing import Annotated
@@ -22,6 +21,7 @@ from exactring.cluster.settings import (
     BundleOutput,
     CoordinatorSettings,
     RunOptions,
+    RunSettings,
     WorkerSettings,
     choose_recompute_fraction,
 )
@@ -52,17 +52,14 @@ def run_train(
     is_flat_ring: run_options.FlatRingOption = False,
     recompute_fraction: run_options.RecomputeFractionOption = None,
     check_mode: run_options.CheckModeOption = RunOptions.check_mode,
-    validation_inputs: Annotated[
-        list[Path] | None,
-        Option("--validate", metavar="FILE", help="Evaluate saved steps on this file; repeatable."),
-    ] = None,
+    validation_inputs: run_options.ValidateOption = None,
     dataset: options.DatasetOption = None,
     credentials: options.CredentialsOption = None,
     as_json: options.JsonOption = False,
 ) -> None:
     """Train on this host. Run it again, with any number of workers, to resume."""
     from exactring.audit.run_settings import load_run_settings
-    from exactring.cli.progress import print_validation, run_with_progress
+    from exactring.cli.progress import run_with_progress
 
     execution = RunOptions(
         min_workers=min_workers,
@@ -78,8 +75,9 @@ def run_train(
         recompute_fraction=choose_recompute_fraction(recompute_fraction, is_replay=False),
         check_mode=check_mode,
     )
+    run = load_run_settings(job, execution, run_directory, dataset=dataset)
     settings = LocalClusterSettings(
-        run=load_run_settings(job, execution, run_directory, dataset=dataset),
+        run=_add_validation(run, run_directory, validation_inputs),
         run_directory=run_directory,
         worker_count=worker_count,
         thread_count=thread_count,
@@ -87,18 +85,17 @@ def run_train(
         is_failure_timeout_fixed=failure_timeout_s is not None,
         credentials=credentials,
     )
-    with ExitStack() as stack:
-        on_status = None
-        if validation_inputs:
-            from exactring.scoring.validation import validate_during_training
+    print_final_status(run_with_progress(settings), as_json)
 
-            on_status = stack.enter_context(
-                validate_during_training(
-                    settings.run, run_directory, validation_inputs, on_metrics=print_validation
-                )
-            )
-        status = run_with_progress(settings, on_status)
-    print_final_status(status, as_json)
+
+def _add_validation(
+    run: RunSettings, run_directory: Path, inputs: list[Path] | None
+) -> RunSettings:
+    if not inputs:
+        return run
+    from exactring.scoring.validation import enable_validation  # loads the kernels
+
+    return enable_validation(run, run_directory, inputs)
 
 
 def run_coordinator(
@@ -135,6 +132,7 @@ def run_coordinator(
     is_flat_ring: run_options.FlatRingOption = False,
     recompute_fraction: run_options.RecomputeFractionOption = None,
     check_mode: run_options.CheckModeOption = RunOptions.check_mode,
+    validation_inputs: run_options.ValidateOption = None,
     from_step: Annotated[
         int | None, Option("--from-step", min=0, help="Replay a bundle from this archive step.")
     ] = None,
@@ -173,6 +171,7 @@ def run_coordinator(
     from exactring.saved_state.outputs import find_written_bundle
     from exactring.saved_state.signatures import encode_signing_key, load_signing_key
     from exactring.storage.backups.shards import is_backup
+    from exactring.storage.directories.run_directory import INTERVALS_FILE
 
     configure_logging("coordinator")
     host, port = parse_listen_address(listen)
@@ -188,6 +187,10 @@ def run_coordinator(
     for name, path in ("--backup", backup_path), ("--output", output_directory):
         if is_replay and path is not None:
             raise InputError(f"{name} does not apply to a replay; pass --resume to train")
+    if is_replay and validation_inputs:
+        if (parallel_interval_count or 1) > 1 or (run_directory / INTERVALS_FILE).exists():
+            raise InputError("--validate needs a replay from start to end: --parallel-intervals 1")
+        parallel_interval_count = 1
     if signing_key_path is not None and not (is_replay or output_directory):
         raise InputError("--signing-key applies only to --output, or to the replay of a bundle")
     signing_key = load_signing_key(signing_key_path)
@@ -229,6 +232,7 @@ def run_coordinator(
             return
         output = BundleOutput(output_directory.resolve(), encode_signing_key(signing_key))
         settings = replace(settings, output=output)
+    settings = replace(settings, run=_add_validation(run, run_directory, validation_inputs))
     if is_replay:
         settings = plan_cluster_intervals(settings, parallel_interval_count)
     serve = run_interval_coordinator if settings.run.intervals else server.run_coordinator

@@ -21,7 +21,7 @@ def run_status(
     from exactring.saved_state.bundle import Bundle, is_bundle
 
     if not is_url(run) and is_bundle(parse_path(run)):
-        print_result(Bundle(parse_path(run)).status, as_json)
+        print_result(Bundle(parse_path(run)).read_full_status(), as_json)
     else:
         print_result(open_run(run, credentials).read_status(), as_json)
 

@@ -4,7 +4,6 @@ import sys
 import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
-from typing import TYPE_CHECKING
 
 from exactring.cluster.launch.launcher import run_local_cluster
 from exactring.cluster.launch.local_cluster import (
@@ -15,23 +14,20 @@ from exactring.cluster.launch.local_cluster import (
 )
 from exactring.cluster.status import Status
 
-if TYPE_CHECKING:
-    from exactring.scoring.metrics import Metrics
-
 LINE_INTERVAL_S = 10.0  # when standard error is not a terminal
 
 
-def run_with_progress(
-    settings: LocalClusterSettings, on_status: Callable[[Status], None] | None = None
-) -> Status:
+def run_with_progress(settings: LocalClusterSettings) -> Status:
     """Like run_local_cluster, for a command: SIGTERM and Ctrl-C save and stop."""
     check_settings(settings)
     print(_describe_layout(settings), file=sys.stderr)
+    validated_steps: set[int | None] = {None}
     with _show_bar() if sys.stderr.isatty() else _show_lines() as show_status:
 
         def report_status(status: Status, is_shown: bool = True) -> None:
-            if on_status is not None:
-                on_status(status)
+            if status.validation_step not in validated_steps and settings.run.validation_inputs:
+                validated_steps.add(status.validation_step)
+                _print_validation(status)
             if is_shown:
                 show_status(status)
 
@@ -51,11 +47,10 @@ def _describe_layout(settings: LocalClusterSettings) -> str:
     )
 
 
-def print_validation(metrics: "Metrics") -> None:
-    auc = "auc undefined, " if metrics.auc is None else f"auc {metrics.auc:.4f}, "
-    auc = "" if metrics.targets else auc
-    text = f"validation at step {metrics.step}: {auc}log_loss {metrics.log_loss:.5f}"
-    print(text, file=sys.stderr)
+def _print_validation(status: Status) -> None:
+    auc = "" if status.validation_auc is None else f"auc {status.validation_auc:.4f}, "
+    text = f"{auc}log_loss {status.validation_log_loss:.5f}"
+    print(f"validation at step {status.validation_step}: {text}", file=sys.stderr)
 
 
 def describe_progress(status: Status) -> str:

@@ -78,6 +78,14 @@ CheckModeOption = Annotated[
         "machines run one slice and each send half of its sums. The hashes are the same.",
     ),
 ]
+ValidateOption = Annotated[
+    list[Path] | None,
+    Option(
+        "--validate",
+        metavar="INPUT",
+        help="Evaluate up to 16 steps on these rows, and keep them for --step best; repeatable.",
+    ),
+]
 ParallelIntervalsOption = Annotated[
     int | None,
     Option(

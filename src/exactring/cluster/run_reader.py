@@ -20,6 +20,7 @@ from exactring.cluster.consensus.quorum import (
     count_read_quorum,
 )
 from exactring.cluster.status import Status
+from exactring.cluster.validation_log import add_logged_results
 from exactring.compat.run_packages import RecordConverter
 from exactring.errors import InputError
 from exactring.object_store import parse_path
@@ -136,7 +137,7 @@ class DirectoryReader:
             return Status(state="stopped", reason=UNKNOWN_HEAD_REASON, run_id=record.public_run_id)
         is_final = _is_final(history)
         reason = None if is_final else "no coordinator is running"
-        return Status(
+        status = Status(
             state="failed" if record.failure else "finished" if is_final else "stopped",
             reason=record.failure.message if record.failure else reason,
             exit_code=record.failure.exit_code if record.failure else 0,
@@ -150,6 +151,9 @@ class DirectoryReader:
             chain_hash=entry.chain_hash,
             loss=entry.loss,
         )
+        with suppress(OSError):  # the run does not depend on its event log
+            return add_logged_results(status, self.read_events(), record.archives)
+        return status
 
     def read_ledger(self, from_step: int = 0) -> bytes:
         if client := self.find_client():

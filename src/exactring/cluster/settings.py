@@ -102,6 +102,7 @@ class RunSettings:
     replay_id: str | None = None  # keeps a replay from adopting the run that it should check
     replayed_bundle: ReplayedBundle | None = None
     intervals: IntervalSettings | None = None  # None: one ring computes all steps in order
+    validation_inputs: tuple[Path, ...] = ()  # evaluated at list_validation_steps
     lineage: bytes = b""  # opaque: the coordinator stores it for `export`
     excluded_values: bytes = b""  # those of lineage that come from the job file
     package: Package | None = None  # for a new run; a stored run keeps its own
@@ -133,6 +134,21 @@ class ArchiveSchedule:
         return step in self.extra_steps or (step > 0 and step % self.interval == 0)
 
 
+def _compute_archive_interval(step_count: int) -> int:
+    return max(MIN_DEFAULT_ARCHIVE_INTERVAL, -(-step_count // DEFAULT_ARCHIVE_COUNT))
+
+
+def list_validation_steps(step_count: int) -> list[int]:
+    """Return at most DEFAULT_ARCHIVE_COUNT steps, among which are all default archives.
+
+    The best step must not change between releases, so neither may these steps.
+    """
+    archive_interval = _compute_archive_interval(step_count)
+    candidates = range(max(1, -(-step_count // DEFAULT_ARCHIVE_COUNT)), archive_interval + 1)
+    interval = next(item for item in candidates if archive_interval % item == 0)
+    return [*range(interval, step_count, interval), step_count]
+
+
 def build_archive_schedule(run: RunSettings, archives_origin: bool = True) -> ArchiveSchedule:
     """Archive every interval, the last step, and a first step that cannot be recomputed."""
     job, steps = run.job, {run.job.steps}
@@ -140,10 +156,11 @@ def build_archive_schedule(run: RunSettings, archives_origin: bool = True) -> Ar
         steps.add(0)
     if archives_origin and run.origin and run.origin.step:
         steps.add(run.origin.step)
-    default_interval = max(MIN_DEFAULT_ARCHIVE_INTERVAL, -(-job.steps // DEFAULT_ARCHIVE_COUNT))
+    if run.validation_inputs:
+        steps.update(list_validation_steps(job.steps))
     compared = run.replayed_bundle.checkpoints if run.replayed_bundle else ()
     return ArchiveSchedule(
-        run.options.archive_interval or default_interval,
+        run.options.archive_interval or _compute_archive_interval(job.steps),
         tuple(sorted(steps)),
         frozenset(item.step for item in compared),
     )

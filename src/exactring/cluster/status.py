@@ -29,19 +29,33 @@ class Status(Struct, frozen=True, kw_only=True):
     samples_per_second: float = 0.0
     backup_step: int | None = None  # of the newest complete backup
     backup_error: str | None = None  # why the last backup failed
+    # With --validate: the last validated step, and the one with the lowest log loss so far.
+    validation_step: int | None = None
+    validation_log_loss: float | None = None
+    validation_auc: float | None = None
+    best_step: int | None = None
+    best_log_loss: float | None = None
+    best_auc: float | None = None
+    pending_validation_steps: tuple[int, ...] = ()  # saved, and not validated yet
+    validation_error: str | None = None  # why the last attempt failed
     missing_machines: tuple[str, ...] = ()
     slow_machines: tuple[str, ...] = ()
     quarantined_machines: tuple[str, ...] = ()
 
 
 def check_final_status(status: Status) -> None:
-    """Raise the failure of a job that has ended, or that of its last backup."""
+    """Raise the failure of a job that has ended, or that of its last backup or validation."""
     if status.state == "failed":
         raise build_error(status.exit_code, status.reason or "the job failed")
     if status.backup_error is not None:
         raise IncompleteCopyError(
             f"the last backup is incomplete: {status.backup_error}. Keep the machines' disks, and "
             "start the job again to complete it"
+        )
+    if status.state == "finished" and status.validation_error is not None:
+        raise IncompleteCopyError(
+            f"the job has finished, but steps {list(status.pending_validation_steps)} were not "
+            f"validated: {status.validation_error}"
         )
 
 

@@ -9,6 +9,7 @@ import msgspec
 from msgspec.structs import replace
 
 from exactring.cluster.status import State, Status
+from exactring.cluster.validation_log import add_logged_results
 from exactring.datasets.bundle_files import JOB_NAME, BundleFiles
 from exactring.datasets.bundle_files import PREPROCESSING_NAME as PREPROCESSING_NAME
 from exactring.datasets.bundle_files import SUMMARY_NAME as SUMMARY_NAME
@@ -121,6 +122,11 @@ class Bundle(BundleFiles):
             chain_hash=summary.chain_hash,
             loss=summary.loss,
         )
+
+    def read_full_status(self) -> Status:
+        """Return status with the validation results of the event log, which are only claims."""
+        events = self.read_file(EVENTS_NAME, MAX_EVENT_LOG_BYTES)
+        return add_logged_results(self.status, events, self.summary.checkpoints)
 
     @functools.cached_property
     def job(self) -> Job:

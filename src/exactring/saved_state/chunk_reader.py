@@ -12,9 +12,9 @@ from exactring.cluster.network.chunk_transfer import DiskRequest, request_chunks
 from exactring.cluster.network.credentials import load_tls_contexts
 from exactring.cluster.run_reader import BackupReader, DirectoryReader, RunReader, find_client
 from exactring.cluster.status import CheckpointHolders
+from exactring.compat.directories.best_checkpoint import BEST_DIRECTORY
 from exactring.engines.parallel import OrderedPool
 from exactring.errors import ExactringError, InputError
-from exactring.saved_state.best_checkpoint import BEST_DIRECTORY
 from exactring.storage.backups.shards import ShardStore
 from exactring.storage.checkpoints.manifest import split_hashes
 from exactring.storage.checkpoints.store import CheckpointStore

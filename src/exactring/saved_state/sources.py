@@ -10,14 +10,16 @@ from msgspec.structs import replace
 
 from exactring.cluster.run_reader import DirectoryReader, find_client, is_url, open_run
 from exactring.cluster.status import Status
+from exactring.cluster.validation_log import add_logged_results
+from exactring.compat.directories.best_checkpoint import add_best_checkpoint, read_best_record
 from exactring.datasets.bitmaps import Bitmaps, open_bitmaps
 from exactring.datasets.package import Package
-from exactring.errors import ExactringError, InputError, MismatchError
+from exactring.errors import ExactringError, InputError
 from exactring.job.arrays import Int32Array
 from exactring.job.layout import Layout
 from exactring.job.spec import Job, JobPaths
 from exactring.object_store import parse_path
-from exactring.saved_state.best_checkpoint import BestCheckpoint
+from exactring.saved_state.best_step import get_best_step, wait_for_validation
 from exactring.saved_state.bundle import (
     EVENTS_NAME,
     MAX_EVENT_LOG_BYTES,
@@ -34,9 +36,6 @@ from exactring.saved_state.weights import (
     read_bundle_masters,
     read_checkpoint_masters,
 )
-from exactring.storage.checkpoints.chunk_file import ChunkState
-from exactring.storage.checkpoints.manifest import split_hashes
-from exactring.storage.checkpoints.store import CheckpointStore
 from exactring.storage.commit_record import CheckpointId, History
 from exactring.storage.ledger.entry import LedgerEntry
 
@@ -55,18 +54,15 @@ class Snapshot(NamedTuple):
 
 class BundleSource:
     def __init__(self, directory: Path, step: Step = None) -> None:
-        if step == "best":
-            raise InputError(
-                f"--step best needs a run directory, but {directory} is a bundle; "
-                "`export --step best` writes a bundle that ends at that step"
-            )
         self.bundle = Bundle(directory)
+        if step == "best":
+            step = get_best_step(self.read_status())
         self.step = self.bundle.summary.step if step is None else step
         if self.step != self.bundle.summary.step:
             self.bundle.read_manifest(self.step)  # its error lists the steps that the bundle has
 
     def read_status(self) -> Status:
-        return self.bundle.status
+        return self.bundle.read_full_status()
 
     def read_events(self) -> bytes:
         return self.bundle.read_file(EVENTS_NAME, MAX_EVENT_LOG_BYTES)
@@ -144,13 +140,7 @@ class ClusterSource:
     def read_newest(self, consume: Callable[[History], Result]) -> Result:
         """Call consume, which reads the last checkpoint, until that is not deleted meanwhile."""
         if self._step is not None:
-            history = self._read_selected_history(self._step)
-            try:
-                return consume(history)
-            except ChunkUnavailableError:
-                if self._step != "best":
-                    raise
-                return consume(self._read_selected_history("best"))  # a better one replaced it
+            return consume(self._read_selected_history(self._step))
         history = self._read_history()
         min_step = history.record.step
         for _ in range(HEAD_ATTEMPT_COUNT):
@@ -176,26 +166,30 @@ class ClusterSource:
         return history
 
     def _read_selected_history(self, step: int | Literal["best"]) -> History:
-        """Return the history up to step, which may be retained only as the best checkpoint."""
-        reader = self._reader
-        best = BestCheckpoint(reader.directory) if isinstance(reader, DirectoryReader) else None
-        record = best.read_record(is_required=step == "best") if best else None
-        # After the record, so that it has the record's step.
-        history = self._read_history(None if step == "best" else step)
-        if best is None or record is None or step not in ("best", record.checkpoint.step):
-            if step == "best":
-                raise InputError("--step best needs the run directory of a `train --validate`")
-            return _truncate_history(history, step)
-        step, manifest_hash = record.checkpoint.step, record.checkpoint.manifest_hash
-        if [entry.chain_hash for entry in history.entries[step : step + 1]] != [record.chain_hash]:
-            raise MismatchError(f"{best.store.directory} has a step {step} of another ledger")
-        manifest = best.store.read_manifest(step, manifest_hash)
-        history = replace(
-            history,
-            record=replace(history.record, archives=(*history.record.archives, record.checkpoint)),
-            manifests=history.manifests | ({manifest_hash: manifest} if manifest else {}),
+        """Return the history up to step. An earlier release may have kept it as the best one."""
+        if step == "best" and (status := self.wait_for_validation()).best_step is not None:
+            step = get_best_step(status)
+        if isinstance(reader := self._reader, DirectoryReader):
+            record = read_best_record(reader.directory, is_required=step == "best")
+            if record and step in ("best", record.checkpoint.step):
+                history = self._read_history(None if step == "best" else step)
+                history = add_best_checkpoint(history, reader.directory, record)
+                return _truncate_history(history, record.checkpoint.step)
+        if step == "best":
+            step = get_best_step(status)
+        return _truncate_history(self._read_history(step), step)
+
+    def wait_for_validation(self) -> Status:
+        """Return a status with the results of all steps that are saved now, if they can be had."""
+        if (client := find_client(self._reader)) and (
+            status := wait_for_validation(client)
+        ).best_step is not None:
+            return status
+        history = self._read_history()  # the coordinator, if any, runs without --validate
+        status = Status(
+            state="stopped", saved_step=history.record.step, total_steps=history.job.steps
         )
-        return _truncate_history(history, step)
+        return add_logged_results(status, self.read_events(), history.record.archives)
 
     def report_export(
         self, run_id: str, job_hash: str, lineage_hash: str, checkpoint_steps: list[int]
@@ -204,15 +198,6 @@ class ClusterSource:
         if client := find_client(self._reader):
             with suppress(ExactringError):  # the machines then keep it
                 client.report_export(run_id, job_hash, lineage_hash, checkpoint_steps)
-
-    def copy_checkpoint(
-        self, history: History, checkpoint: CheckpointId, store: CheckpointStore
-    ) -> None:
-        manifest = get_manifest(history, checkpoint)
-        pairs = zip(split_hashes(manifest), self.read_states(history, checkpoint), strict=True)
-        chunks = (ChunkState(index, *pair) for index, pair in enumerate(pairs))
-        store.write_chunks(checkpoint.step, chunks, name="all")
-        store.write_manifest(checkpoint.step, manifest)
 
     def read_states(self, history: History, checkpoint: CheckpointId) -> Iterator[bytes]:
         manifest = get_manifest(history, checkpoint)

@@ -14,6 +14,7 @@ from exactring.audit.report.model_facts import ModelFacts, collect_model_facts
 from exactring.audit.report.replay_evidence import ReplayEvidence, read_replay_evidence
 from exactring.audit.verify import Verification, check_bundle
 from exactring.cluster.status import Status
+from exactring.cluster.validation_log import VALIDATION_EVENT, VALIDATION_STARTED_EVENT
 from exactring.datasets.source import open_source
 from exactring.datasets.stored_lineage import SourceRecord
 from exactring.datasets.synthetic import SyntheticSource
@@ -28,7 +29,6 @@ from exactring.scoring.loaded_model import require_dataset_hash
 from exactring.scoring.metrics import Curves, Evaluation, Metrics
 from exactring.scoring.prediction import Model
 from exactring.scoring.saved_model import SavedModel, evaluate_batches, load_model, read_targets
-from exactring.scoring.validation import VALIDATION_EVENT, VALIDATION_STARTED_EVENT
 from exactring.storage.ledger.entry import LedgerEntry, find_broken_link
 from exactring.system.decoding import DECODE_ERRORS
 
@@ -180,7 +180,7 @@ def _find_validation(event_log: bytes, step: int) -> Quality | None:
             elif (event.event, event.step) == (VALIDATION_EVENT, step):
                 metrics = msgspec.json.decode(line, type=_ValidationEvent)
                 description = (
-                    "On the rows of `train --validate`, from the event log. "
+                    "On the rows of --validate, from the event log. "
                     "They were NOT checked for this report."
                 )
                 quality = Quality(description, Evaluation(metrics, metrics.curves), sources)

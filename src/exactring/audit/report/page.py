@@ -151,6 +151,13 @@ def _build_loss(facts: Facts) -> Iterator[Element]:
         yield _build_note("No step has been saved.")
     else:
         yield _build_image(plots.plot_loss(facts.entries, facts.events), "Loss by step")
+    if (status := facts.status).best_step is not None:
+        yield _build_note(f"The results of --validate. {_CLAIM_NOTE}")
+        rows: list[list[object]] = [
+            ["best", status.best_step, status.best_log_loss, status.best_auc],
+            ["last", status.validation_step, status.validation_log_loss, status.validation_auc],
+        ]
+        yield _build_table(["validation", "step", "log_loss", "auc"], rows)
 
 
 def _build_quality(facts: Facts) -> Iterator[Element]:

@@ -11,8 +11,8 @@ from matplotlib.ticker import MaxNLocator
 
 from exactring.audit.report.facts import Event
 from exactring.audit.report.model_facts import ResponseCurve
+from exactring.cluster.validation_log import VALIDATION_EVENT
 from exactring.scoring.metrics import Curves
-from exactring.scoring.validation import VALIDATION_EVENT
 from exactring.storage.ledger.entry import LedgerEntry
 
 MAX_POINT_COUNT = 1000
@@ -28,9 +28,11 @@ def plot_loss(entries: Sequence[LedgerEntry], events: Sequence[Event]) -> bytes:
     steps, losses = np.array([group.mean(axis=0) for group in groups]).T
     label = "training" if len(groups) == len(points) else f"training, {len(groups)} group means"
     axes.plot(steps, losses, color=_BLUE, linewidth=1, label=label, marker="." * (len(steps) == 1))
-    validation = [(e.step, e.log_loss) for e in events if e.event == VALIDATION_EVENT]
+    validation = {e.step or 0: e.log_loss for e in events if e.event == VALIDATION_EVENT}
     if validation:
-        axes.plot(*np.array(validation, float).T, ".-", color=_ORANGE, label="validation")
+        axes.plot(
+            *np.array(sorted(validation.items()), float).T, ".-", color=_ORANGE, label="validation"
+        )
     axes.xaxis.set_major_locator(MaxNLocator(integer=True))
     axes.legend()
     return _encode_svg(axes)

@@ -41,7 +41,8 @@ class BundleExporter:
         await asyncio.sleep(self._settings.run.options.failure_timeout_s)
 
     async def _run_child(self, output: BundleOutput) -> tuple[int, str]:
-        arguments = self._url, str(output.directory), str(self._settings.credentials or "")
+        arguments = [self._url, str(output.directory), str(self._settings.credentials or "")]
+        arguments += ["validates"] if self._settings.run.validation_inputs else []
         try:
             process = start_module(EXPORT_MODULE, arguments, stdin=PIPE, stdout=PIPE)
         except OSError as error:

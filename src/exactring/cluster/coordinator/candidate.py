@@ -28,6 +28,7 @@ from exactring.cluster.coordinator.job_guard import JobGuard
 from exactring.cluster.coordinator.leader_probe import LeaderProbe
 from exactring.cluster.coordinator.retirement import RetirementTimer, retire_machines
 from exactring.cluster.coordinator.storage import CoordinatorStorage, EventLog
+from exactring.cluster.coordinator.validator import Validator
 from exactring.cluster.coordinator.waiting_workers import WaitingWorkers
 from exactring.cluster.settings import CoordinatorSettings
 from exactring.cluster.store.backend import StoreError
@@ -60,6 +61,7 @@ class Candidate:
         self._storage = storage
         self.blobs = CoordinatorBlobs(settings)
         self._event_log = event_log
+        self.validator = Validator(settings, storage.store.url, event_log)
         self._driver: LeaderDriver | None = None
         self.command_log = CommandLog(settings, storage)
         retire_after_s = settings.run.options.retire_after_s
@@ -175,7 +177,13 @@ class Candidate:
         self._event_log.append("term_started", {"url": self._storage.store.leader_url})
         leader = Leader(self._settings.run, term, time.monotonic())
         return LeaderDriver(
-            leader, term_id, self._storage, self._event_log, self._settings, blobs=self.blobs
+            leader,
+            term_id,
+            self._storage,
+            self._event_log,
+            self._settings,
+            blobs=self.blobs,
+            validator=self.validator,
         )
 
     async def _open_mirror(self, record: CommitRecord | None) -> _DirectoryContent:

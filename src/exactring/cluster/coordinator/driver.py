@@ -18,6 +18,7 @@ from exactring.cluster.coordinator.done_delivery import DoneDelivery
 from exactring.cluster.coordinator.ledger_check import LedgerCheck
 from exactring.cluster.coordinator.publication_watchdog import PublicationWatchdog
 from exactring.cluster.coordinator.storage import CoordinatorStorage, EventLog
+from exactring.cluster.coordinator.validator import Validator
 from exactring.cluster.coordinator.worker_connection import WorkerConnection
 from exactring.cluster.protocol import (
     CoordinatorExiting,
@@ -62,6 +63,7 @@ class LeaderDriver:
         settings: CoordinatorSettings,
         *,
         blobs: CoordinatorBlobs,
+        validator: Validator,
     ) -> None:
         self.leader = leader
         self.term_id = term_id
@@ -70,14 +72,14 @@ class LeaderDriver:
         self.has_stalled = False  # it crashed by not publishing a complete save
         self.record_count = 0
         self.write_problem: str | None = None  # why a failed write ended the term
-        self._storage, self._blobs = storage, blobs
+        self._storage, self._blobs, self._validator = storage, blobs, validator
         self._event_log = event_log
         self._failure_timeout_s = settings.run.options.failure_timeout_s
         self._ids = itertools.count(1)
         self._connections: dict[int, WorkerConnection] = {}
         self._reads: dict[int, Callable[[bool | None], None]] = {}
-        # By connection id. Workers may exit on Done, so the export and a shared store come first.
-        defers_done = settings.store_url is not None or settings.output is not None
+        # By connection id. Workers may exit on Done, so whatever needs them comes first.
+        defers_done = any((settings.store_url, settings.output, settings.run.validation_inputs))
         self._deferred_done: dict[int, Done] | None = {} if defers_done else None
         self._watchdog = PublicationWatchdog(self._failure_timeout_s)
         self._ticker = asyncio.create_task(self._send_ticks())
@@ -99,7 +101,8 @@ class LeaderDriver:
         return self._backups.is_complete
 
     def get_status(self, is_confirmed: bool, answers_stop: bool = False) -> Status:
-        return self._backups.extend_status(self.leader.get_status(is_confirmed), answers_stop)
+        status = self._backups.extend_status(self.leader.get_status(is_confirmed), answers_stop)
+        return self._validator.extend_status(status, self.leader)
 
     def dispatch(self, event: events.Event) -> None:
         if self.has_ended:

@@ -157,6 +157,8 @@ async def _serve_requests(
         exporter = BundleExporter(settings, storage.store.url, event_log)
         job_end = _wait_for_end(settings, candidate, storage, exporter, stop_signals)
         tasks.append(asyncio.create_task(job_end))
+        if settings.run.validation_inputs:
+            tasks.append(asyncio.create_task(candidate.validator.run(lambda: candidate.driver)))
         if settings.store_url is not None:
             tasks.append(asyncio.create_task(guard.wait_for_refusal()))
             tasks.append(asyncio.create_task(probe.probe_leader()))
@@ -211,7 +213,7 @@ async def _wait_for_end(
         if exporter.is_pending and _has_finished(driver):  # beside the last copies and backup
             await exporter.attempt_export()
             continue
-        if not driver.is_done:
+        if not driver.is_done or candidate.validator.is_pending(driver.leader):
             continue
         status = driver.get_status(True)
         if status.exit_code == InputError.exit_code:  # this process's own job file or data
@@ -262,6 +264,7 @@ async def _wait_for_stop(candidate: Candidate, stop_signals: list[int]) -> Statu
     """After a stop signal, save, back up and return. A second Ctrl-C waits for neither."""
     while not stop_signals:
         await asyncio.sleep(TICK_INTERVAL_S)
+    candidate.validator.is_awaited = False
     if driver := candidate.driver:
         was_confirmed, record_count = await _confirm_head(driver), driver.record_count
         driver.dispatch(StopRequested(None))

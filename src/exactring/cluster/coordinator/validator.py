@@ -1,0 +1,185 @@
+"""When a leader validates which step. A child process evaluates (journal/cluster-validation.md).
+
+A result is a function of an archive and the rows, so no result needs to be durable: a leader
+evaluates whatever its own event log lacks.
+"""
+
+import asyncio
+import logging
+import os
+import subprocess
+from collections import Counter
+from collections.abc import Callable
+from typing import Any, NoReturn, Protocol
+
+import msgspec
+
+from exactring.cluster import validation_log
+from exactring.cluster.control.events import TICK_INTERVAL_S
+from exactring.cluster.control.leader import Leader
+from exactring.cluster.coordinator.backups import get_backup_path
+from exactring.cluster.coordinator.storage import EventLog
+from exactring.cluster.processes import start_module
+from exactring.cluster.settings import CoordinatorSettings
+from exactring.cluster.status import FINAL_STATES, Status
+from exactring.cluster.validation_log import ValidationResult
+from exactring.errors import ExactringError
+from exactring.storage.backups.store import BackupStore
+from exactring.system.background import start_daemon_call
+
+EVALUATION_MODULE = "exactring.scoring.validation"
+FINAL_ATTEMPT_COUNT = 3  # failures after the job's end, after which the workers may exit
+RETRY_DELAY_FACTOR, BACKUP_TIMEOUT_FACTOR = 1, 6  # in failure timeouts
+_logger = logging.getLogger(__name__)
+
+
+class _Driver(Protocol):
+    leader: Leader
+
+    @property
+    def is_done(self) -> bool: ...
+
+
+class Validator:
+    def __init__(self, settings: CoordinatorSettings, url: str, event_log: EventLog) -> None:
+        self._settings, self._url, self._event_log = settings, url, event_log
+        self._process: subprocess.Popen[bytes] | None = None
+        self._rows_hash: str | None = None  # known once the child has encoded the rows
+        self._results: list[ValidationResult] = []
+        self._failure_counts = Counter[int]()  # by step
+        self._final_failure_count = 0
+        self._problem: str | None = None
+        self._is_backup_outdated = False  # its event log lacks results
+        self.is_awaited = bool(settings.run.validation_inputs)  # False after SIGTERM
+
+    def is_pending(self, leader: Leader) -> bool:
+        """Return whether the workers and this process are still needed for validation."""
+        if not self.is_awaited or self._final_failure_count >= FINAL_ATTEMPT_COUNT:
+            return False
+        has_work = self._is_backup_outdated or bool(self._list_pending_steps(leader))
+        return has_work and leader.get_status(False).state != "failed"
+
+    def extend_status(self, status: Status, leader: Leader) -> Status:
+        if not self._settings.run.validation_inputs:
+            return status
+        if status.state in ("stopped", "finished") and self.is_pending(leader):
+            status = msgspec.structs.replace(status, state="running", reason="validating")
+        if status.saved_step is not None:
+            status = validation_log.add_results(
+                status, self._list_results(leader), _list_due_steps(leader)
+            )
+        return msgspec.structs.replace(status, validation_error=self._problem)
+
+    async def run(self, get_driver: Callable[[], _Driver | None]) -> NoReturn:
+        retry_delay_s = RETRY_DELAY_FACTOR * self._settings.run.options.failure_timeout_s
+        try:
+            while True:
+                await asyncio.sleep(TICK_INTERVAL_S)
+                if (driver := get_driver()) is None or driver.leader.published is None:
+                    continue
+                if driver.leader.get_status(False).state == "failed":  # such as a refused job file
+                    continue
+                try:
+                    await self._advance(driver)
+                except (ExactringError, OSError) as error:
+                    if str(error) != self._problem:
+                        fields: dict[str, object] = {"reason": str(error)}
+                        self._event_log.append(validation_log.VALIDATION_FAILED_EVENT, fields)
+                    self._problem = str(error)
+                    self._final_failure_count += driver.leader.is_done
+                    await asyncio.sleep(retry_delay_s)
+        finally:
+            self._end_child()
+
+    async def _advance(self, driver: _Driver) -> None:
+        leader = driver.leader
+        if self._rows_hash is None:
+            fields = await self._call_child(None, leader)
+            log = await self._event_log.read_lines()
+            self._rows_hash = fields["rows_hash"]
+            self._results = validation_log.read_results(log)
+            self._event_log.append(validation_log.VALIDATION_STARTED_EVENT, fields)
+        while steps := self._list_pending_steps(leader):
+            step = min(steps, key=lambda item: (self._failure_counts[item], item))
+            self._failure_counts[step] += 1  # so that a lost archive holds up no other
+            fields = await self._call_child(step, leader)
+            self._results.append(msgspec.convert(fields, ValidationResult))
+            self._event_log.append(validation_log.VALIDATION_EVENT, fields)
+            self._is_backup_outdated = True
+            self._problem, self._final_failure_count = None, 0
+        self._problem = None
+        if driver.is_done and self._is_backup_outdated:
+            await self._back_up_event_log()
+            self._is_backup_outdated = False
+
+    def _list_pending_steps(self, leader: Leader) -> set[int]:
+        return _list_due_steps(leader).difference(item.step for item in self._list_results(leader))
+
+    def _list_results(self, leader: Leader) -> list[ValidationResult]:
+        entries = leader.published.entries if leader.published else []
+        return [
+            item
+            for item in self._results
+            if item.rows_hash == self._rows_hash
+            and item.step in range(len(entries))
+            and item.weights_hash == entries[item.step].weights_hash
+        ]
+
+    async def _call_child(self, step: int | None, leader: Leader) -> dict[str, Any]:
+        """Return the fields of step's event; for None, those of the rows."""
+        if self._process is None:
+            credentials, inputs = self._settings.credentials, self._settings.run.validation_inputs
+            arguments = self._url, str(credentials or ""), *map(str, inputs)
+            self._process = start_module(
+                EVALUATION_MODULE, arguments, stdin=subprocess.PIPE, stdout=subprocess.PIPE
+            )
+        process, request = (
+            self._process,
+            msgspec.json.encode([step, not _has_ended(leader)]) + b"\n",
+        )
+
+        def exchange_lines() -> bytes:
+            assert process.stdin and process.stdout
+            try:
+                os.write(process.stdin.fileno(), request)
+            except BrokenPipeError:
+                return b""
+            return process.stdout.readline()
+
+        line = await asyncio.wrap_future(start_daemon_call(exchange_lines, "validation"))
+        if not line.endswith(b"\n"):
+            self._end_child()
+            raise ExactringError(f"the evaluating process ended with code {process.returncode}")
+        fields: dict[str, Any] = msgspec.json.decode(line)
+        if "error" in fields:
+            raise ExactringError(fields["error"])
+        return fields
+
+    def _end_child(self) -> None:
+        """Its successor may find other rows in the input."""
+        if process := self._process:
+            process.kill()
+            process.wait()
+        self._process = self._rows_hash = None
+
+    async def _back_up_event_log(self) -> None:
+        """The last backup may have copied the log before the last result."""
+        if path := get_backup_path(self._settings.run):
+            timeout_s = BACKUP_TIMEOUT_FACTOR * self._settings.run.options.failure_timeout_s
+            try:
+                log = await self._event_log.read_lines()
+                write = start_daemon_call(lambda: BackupStore(path).write_events(log), "backup")
+                await asyncio.wait_for(asyncio.wrap_future(write), timeout_s)
+            except (ExactringError, OSError) as error:
+                _logger.warning("--backup %s lacks the last validation: %r", path, error)
+
+
+def _list_due_steps(leader: Leader) -> set[int]:
+    if (history := leader.published) is None:
+        return set()
+    steps = validation_log.list_due_steps(history.job.steps, history.record.archives)
+    return steps | {history.record.step} if _has_ended(leader) else steps
+
+
+def _has_ended(leader: Leader) -> bool:
+    return leader.get_status(False).state in FINAL_STATES

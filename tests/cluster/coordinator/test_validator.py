@@ -1,0 +1,166 @@
+"""`--validate` gives one best step on any cluster, under faults, and in a replay."""
+
+import json
+import random
+import shutil
+import urllib.request
+from contextlib import ExitStack
+from types import SimpleNamespace
+
+import psutil
+import pyarrow.parquet as pq
+import pytest
+
+from exactring import api
+from exactring.cluster.settings import DEFAULT_ARCHIVE_COUNT, list_validation_steps
+from exactring.errors import InputError
+from tests.support.commands import (
+    COMMAND_TIMEOUT_S,
+    list_events,
+    run_command,
+    run_json_command,
+    start_coordinator,
+    start_machine,
+    wait_for_status,
+)
+from tests.support.loan_runs import build_loans
+from tests.support.waiting import wait_until
+
+# It overfits its 150 records, so the best step is neither the first nor the last.
+JOB = """
+seed = 3
+steps = 300
+global_batch_size = 32
+data.path = "dataset"
+model.hidden_sizes = [64, 64]
+optimizer.learning_rate = 0.003
+"""
+VALIDATION_STEPS = list(range(20, 301, 20))
+FIELD_NAMES = [
+    f"{kind}_{name}" for kind in ("validation", "best") for name in ("step", "log_loss", "auc")
+]
+
+
+def select_results(status):
+    fields = status if isinstance(status, dict) else {x: getattr(status, x) for x in FIELD_NAMES}
+    return {name: fields[name] for name in FIELD_NAMES}
+
+
+def wait_until_finished(url):
+    return wait_for_status(url, lambda status: status.state == "finished")
+
+
+@pytest.fixture(scope="module")
+def reference(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("validated")
+    api.prepare(build_loans(150, 1), directory / "dataset", label="default")
+    pq.write_table(build_loans(2000, 2), holdout := directory / "holdout.parquet")
+    (job := directory / "job.toml").write_text(JOB)
+    status = api.train(job, run := directory / "run", threads=1, validate=holdout)
+    return SimpleNamespace(job=job, holdout=holdout, run=run, results=select_results(status))
+
+
+def test_the_validation_steps_include_every_default_archive():
+    generator = random.Random(0)
+    for step_count in (*range(1, 40), *(int(1.2 ** generator.uniform(0, 99)) for _ in range(300))):
+        steps = list_validation_steps(step_count)
+        interval = max(1000, -(-step_count // DEFAULT_ARCHIVE_COUNT))
+        assert min(step_count, 8) <= len(steps) <= DEFAULT_ARCHIVE_COUNT
+        assert steps == sorted(set(steps)) and steps[-1] == step_count
+        assert set(steps).issuperset(range(interval, step_count, interval))
+    assert list_validation_steps(300) == VALIDATION_STEPS
+
+
+def test_the_best_step_has_the_lowest_log_loss_that_evaluate_reports(reference):
+    metrics = [api.evaluate(reference.run, reference.holdout, step=x) for x in VALIDATION_STEPS]
+    best, last = min(metrics, key=lambda item: item.log_loss), metrics[-1]
+    assert 20 < best.step < 300
+    expected = [getattr(x, name) for x in (last, best) for name in ("step", "log_loss", "auc")]
+    assert list(reference.results.values()) == expected
+    assert select_results(run_json_command("status", reference.run)) == reference.results
+    assert api.evaluate(reference.run, reference.holdout, step="best") == best
+
+
+@pytest.mark.slow
+def test_the_best_step_outlasts_the_loss_of_the_leader_and_of_a_machine(reference, tmp_path):
+    options = "--validate", reference.holdout, "--store", f"sqlite://{tmp_path}/store.sqlite"
+    options += "--archive-interval", 70, "--failure-timeout", 3, "--min-workers", 3
+    with ExitStack() as stack:
+        coordinators = {
+            name: start_coordinator(stack, reference.job, tmp_path / name, *options)
+            for name in ("first", "second")
+        }
+        urls = ",".join(url for _, url in coordinators.values())
+        machines = [start_machine(stack, urls, tmp_path / name) for name in "abcd"]
+        [leader_name, *_] = wait_until(
+            lambda: [x for x in coordinators if list_events(tmp_path / x, "validation")],
+            COMMAND_TIMEOUT_S,
+        )
+        coordinators.pop(leader_name)[0].kill()
+        [(_, url)] = coordinators.values()
+        machines[0].kill()
+        shutil.rmtree(tmp_path / "a", ignore_errors=True)
+        wait_for_status(url, lambda status: status.saved_step == 300)
+        exported = run_json_command("export", url, "--step", "best", "--output", tmp_path / "best")
+        assert exported["step"] == reference.results["best_step"]
+        assert select_results(wait_until_finished(url)) == reference.results
+        with urllib.request.urlopen(f"{url}/metrics") as response:
+            lines = response.read().decode().splitlines()
+    for name, value in reference.results.items():
+        assert f"exactring_{name} {float(value)}" in lines
+
+
+@pytest.mark.slow
+def test_the_bundle_the_backup_and_a_replay_have_the_best_step(reference, tmp_path):
+    bundle, backup = tmp_path / "bundle", tmp_path / "backup"
+    options = "--validate", reference.holdout, "--exit-when-done"
+    for name, job, other_options in (
+        ("run", reference.job, ("--output", bundle, "--backup", backup)),
+        ("replay", bundle, ()),
+    ):
+        with ExitStack() as stack:
+            coordinator, url = start_coordinator(
+                stack, job, tmp_path / name, *options, *other_options
+            )
+            for machine in "ab":
+                start_machine(stack, url, tmp_path / f"{name}-{machine}", "--exit-when-done")
+            wait_until(lambda: list_events(tmp_path / name, "validation"), COMMAND_TIMEOUT_S)  # noqa: B023
+            for child in psutil.Process(coordinator.pid).children():
+                if "exactring.scoring.validation" in child.cmdline():
+                    child.kill()
+            assert coordinator.wait(COMMAND_TIMEOUT_S) == 0
+    for source in (tmp_path / "run", tmp_path / "replay", bundle, backup):
+        assert select_results(run_json_command("status", source)) == reference.results
+    metrics = api.evaluate(bundle, reference.holdout, step="best")
+    assert metrics.log_loss == reference.results["best_log_loss"]
+    assert api.export(backup, tmp_path / "best", step="best").weights_hash == metrics.weights_hash
+    run_command("report", bundle, "--output", page := tmp_path / "report.html")
+    assert f"<td>best</td><td>{metrics.step}</td>" in page.read_text()
+
+
+@pytest.mark.slow
+def test_rows_that_cannot_be_read_fail_the_command_and_the_next_start_validates(
+    reference, tmp_path
+):
+    holdout, run = tmp_path / "holdout.parquet", tmp_path / "run"
+    arguments = "coordinator", reference.job, "--run-dir", run, "--listen", "127.0.0.1:0"
+    assert holdout.name in run_command(*arguments, "--validate", holdout, exit_code=2).stderr
+    options = "--validate", holdout, "--exit-when-done", "--failure-timeout", 2
+    with ExitStack() as stack:
+        shutil.copy(reference.holdout, holdout)
+        coordinator, url = start_coordinator(stack, reference.job, run, *options)
+        holdout.unlink()
+        for name in "ab":
+            start_machine(stack, url, tmp_path / name)
+        status = json.loads(coordinator.communicate(timeout=COMMAND_TIMEOUT_S)[0])
+        assert (coordinator.returncode, status["state"]) == (5, "finished")
+        assert holdout.name in status["validation_error"]
+        assert status["pending_validation_steps"] == VALIDATION_STEPS
+        with pytest.raises(InputError, match="--step best"):
+            api.load_model(run, step="best")
+
+        shutil.copy(reference.holdout, holdout)
+        listen_options = "--listen", url.removeprefix("http://")
+        coordinator, _ = start_coordinator(stack, reference.job, run, *options, *listen_options)
+        status = json.loads(coordinator.communicate(timeout=COMMAND_TIMEOUT_S)[0])
+        assert (coordinator.returncode, select_results(status)) == (0, reference.results)
