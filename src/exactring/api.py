@@ -113,6 +113,7 @@ def init(
     target_workers: int = 1,
     increasing: Sequence[str] = (),
     decreasing: Sequence[str] = (),
+    monotonic_targets: Sequence[str] = (),
 ) -> InitResult:
     """Create the job file output_path, with every setting chosen for dataset.
 
@@ -120,9 +121,13 @@ def init(
     warm_start is a bundle, whose model and settings the job continues without trials.
     target_workers chooses the batch and the rates that reach equal quality soonest on that many.
     increasing and decreasing name the numeric columns in which the probability is monotonic.
+    monotonic_targets names the labels and the event whose probability that is.
     """
     trials, target_workers = convert_to_builtin(trials), convert_to_builtin(target_workers)
-    settings = target_workers, convert_to_builtin(increasing), convert_to_builtin(decreasing)
+    increasing, decreasing, monotonic_targets = map(
+        convert_to_builtin, (increasing, decreasing, monotonic_targets)
+    )
+    settings = target_workers, increasing, decreasing, monotonic_targets
     if warm_start is not None:
         paths = parse_path(dataset), parse_path(warm_start), parse_path(output_path)
         return write_next_job_file(*paths, trials, *settings)

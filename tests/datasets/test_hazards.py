@@ -6,6 +6,7 @@ import pytest
 from exactring.datasets import hazards
 from exactring.datasets.manifest import SEGMENT_COUNT, TARGET_SCALE
 from exactring.job.arrays import MASKED_TARGET
+from exactring.scoring.target_outputs import compute_predictions
 
 LAYOUT = hazards.HazardLayout("status", "months", (12, 24, 36), ("default", "prepaid"))
 RECORD_COUNT = 400_000
@@ -35,7 +36,7 @@ def test_mean_hazards_give_the_incidences_of_the_uncensored_times(shape, is_mont
     assert hazards.get_hazard_layout(targets) == LAYOUT
     matrix = hazards.derive_hazards(targets, outcomes, np.arange(RECORD_COUNT))
     means = np.mean(matrix / TARGET_SCALE, axis=0, where=matrix != MASKED_TARGET)
-    incidences = hazards.compute_incidences(LAYOUT, means[None]).reshape(3, 2).T
+    incidences = compute_predictions(targets, means).reshape(3, 2).T
 
     estimate = hazards.estimate_incidences(counts)[:, SEGMENT_COUNT - 1 :: SEGMENT_COUNT]
     np.testing.assert_allclose(incidences, estimate, rtol=0.003)
@@ -57,12 +58,3 @@ def test_durations_at_the_ends_of_intervals():
         *("000000", "000000", "000000"),
     ]
     assert [item.name for item in targets[:3]] == ["default_12", "prepaid_12", "default_24"]
-
-
-def test_any_hazards_give_rising_incidences_that_add_up_to_at_most_1():
-    probabilities = np.random.default_rng(2).choice([0, 1e-9, 0.3, 0.999, 1], (10_000, 7))
-    results = hazards.compute_incidences(LAYOUT._replace(first_index=1), probabilities)
-    assert np.array_equal(results[:, 0], probabilities[:, 0])
-    incidences = results[:, 1:].reshape(-1, 3, 2)
-    assert (np.diff(incidences, axis=1, prepend=0) >= 0).all()
-    assert incidences.sum(axis=2).max() <= 1 + 1e-15

@@ -10,13 +10,13 @@ import pyarrow.parquet as pq
 import pytest
 
 from exactring import api
-from exactring.datasets.hazards import compute_incidences, get_hazard_layout
 from exactring.datasets.manifest import TARGET_SCALE
 from exactring.datasets.target_summary import describe_targets
 from exactring.errors import InputError
 from exactring.ingest.options import ColumnFilter, Dialect, PrepareOptions
 from exactring.ingest.scan import stage
 from exactring.job.arrays import MASKED_TARGET
+from exactring.scoring.target_outputs import compute_predictions
 from tests.support.commands import run_command, run_json_command
 from tests.support.dask_clusters import DaskCluster
 from tests.support.loan_books import (
@@ -94,7 +94,7 @@ def test_mean_hazards_give_the_aalen_johansen_estimate_of_lifelines(preparer, ha
     options = HAZARD_OPTIONS | {"label": (), "weight": "weight", "ignore": ["late", "cured", "lgd"]}
     manifest = preparer.prepare_inputs(book, **options).manifest
     means = np.array([[item.mean for item in describe_targets(manifest)]])
-    actual = compute_incidences(get_hazard_layout(manifest.preprocessing.targets), means)
+    actual = compute_predictions(manifest.preprocessing.targets, means)
     codes = [[None, "default", "prepaid"].index(item) for item in book["status"].to_pylist()]
     for code in 1, 2:
         fitter = lifelines.AalenJohansenFitter(calculate_variance=False)

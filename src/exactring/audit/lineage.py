@@ -68,7 +68,7 @@ def decode_lineage(content: bytes, job: Job) -> Lineage:
     ):
         if actual not in (None, expected):
             raise MismatchError(f"{LINEAGE_NAME} has {name} {actual}, but the job has {expected}")
-    # Step 0 differs from its parent only by another pilot, or by the keys of another dataset.
+    # Step 0 differs from its parent only by its pilot or targets, or the keys of another dataset.
     has_other_pilot = (
         lineage.parent is not None
         and get_numerics(job.numerics_version).sampler.has_forward_sampling
@@ -80,7 +80,7 @@ def decode_lineage(content: bytes, job: Job) -> Lineage:
     )
     if (
         parent_hash != job.model.warm_start_hash
-        and not has_other_pilot
+        and not (has_other_pilot or job.model.parent_targets)
         and (has_parent_data or not (job.model.warm_start_hash and job.data.categorical_names))
     ):
         raise MismatchError(

@@ -13,6 +13,7 @@ import numpy as np
 from exactring.datasets.manifest import Preprocessing
 from exactring.errors import MismatchError
 from exactring.job.arrays import Int32Array
+from exactring.job.constraints import list_target_signs
 from exactring.job.layout import Layout
 from exactring.job.spec import Job
 from exactring.numerics.model.formats import describe_hidden_layers
@@ -55,7 +56,9 @@ def prove_constraints(job: Job, layout: Layout, masters: Iterable[Int32Array], n
         rises = can_rise @ positive + can_fall @ negative > 0
         falls = can_fall @ positive + can_rise @ negative > 0
         can_rise, can_fall = (rises | can_rise, falls | can_fall) if is_residual else (rises, falls)
-    for item in itertools.compress(job.model.monotonic, can_fall[:, 0]):
+    signs = np.array(list_target_signs(job))
+    is_violated = (can_fall & (signs > 0)) | (can_rise & (signs < 0))
+    for item in itertools.compress(job.model.monotonic, is_violated.sum(axis=1)):
         raise MismatchError(
             f"the weights of {name} do not prove that column {item.column!r} is {item.direction}"
         )

@@ -78,6 +78,7 @@ class Verification(msgspec.Struct, frozen=True, kw_only=True):
     file_count: int
     signer: str | None = None  # the fingerprint of the key that signed SHA256SUMS
     monotonic: dict[str, Direction] = {}
+    monotonic_targets: tuple[str, ...] = ()  # of a target matrix: those that follow the constraints
     # The chain ends at step. If the job goes on, and neither a trusted job or bundle hash nor a
     # trusted signature was given: the first step whose exclusions may have been altered or removed.
     unconfirmed_from_step: int | None = None
@@ -155,6 +156,7 @@ def check_bundle(
         file_count=len(bundle.checksums) + (2 if signer else 1),
         signer=signer,
         monotonic=describe_constraints(bundle.job.model.monotonic or ()),
+        monotonic_targets=bundle.job.model.monotonic_targets or (),
         unconfirmed_from_step=None if is_confirmed else summary.step + 1,
     )
 

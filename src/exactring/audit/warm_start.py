@@ -6,6 +6,7 @@ from collections.abc import Iterator, Sequence
 from pathlib import Path
 
 import numpy as np
+from msgspec import UNSET, UnsetType
 from msgspec.structs import replace
 
 from exactring.audit.verify import read_verified_model
@@ -24,7 +25,7 @@ from exactring.datasets.stored_exclusions import (
 from exactring.errors import InputError, MismatchError
 from exactring.job.arrays import Int32Array, Int64Array
 from exactring.job.column_selection import list_selected_names
-from exactring.job.constraints import describe_constraints
+from exactring.job.constraints import describe_constraints, list_target_signs
 from exactring.job.layout import Layout
 from exactring.job.numerics import get_numerics
 from exactring.job.spec import Job, JobPaths, RowMap, WarmStart
@@ -71,10 +72,33 @@ def resolve_warm_start(
                 f"rows of {bundle.directory}; an exclusion of `prepare` also erases those rows"
             )
         paths = replace(paths, row_maps=_map_tables(bundle, paths.dataset))
-    if paths.row_maps or not has_equal_pilot(Layout(job), Layout(bundle.job)):
+        job = replace(
+            job, model=replace(job.model, parent_targets=_map_targets(bundle, job, paths))
+        )
+    has_other_shapes = paths.row_maps or job.model.parent_targets
+    if has_other_shapes or not has_equal_pilot(Layout(job), Layout(bundle.job)):
         job = _hash_mapped_model(bundle, parent_masters, job, paths.row_maps)
     deque(parent_masters, maxlen=0)  # checks the weights hash
     return job, paths
+
+
+def _map_targets(bundle: Bundle, job: Job, paths: JobPaths) -> tuple[int, ...] | UnsetType:
+    """A target continues that of the bundle with its name and its sign in the constraints."""
+    if paths.dataset is None or not (job.data.targets or bundle.job.data.targets):
+        return UNSET
+    keys = []
+    for item, directory in (
+        (bundle.job, bundle.directory / PREPROCESSING_NAME),
+        (job, paths.dataset),
+    ):
+        targets = read_manifest(directory).preprocessing.list_targets()
+        signs = list_target_signs(item) if item.model.monotonic else [0] * len(targets)
+        keys.append([(target.name, sign) for target, sign in zip(targets, signs, strict=True)])
+    if (old := keys[0]) == (new := keys[1]):
+        return UNSET
+    if names := [name for name, sign in new if (name, sign) not in old]:
+        _logger.warning(f"{bundle.directory} lacks the targets {names}; they start at their mean")
+    return tuple(old.index(key) if key in old else NEW_ROW for key in new)
 
 
 def _hash_mapped_model(

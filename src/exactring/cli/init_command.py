@@ -35,15 +35,23 @@ def run_init(
         list[str] | None,
         Option("--decreasing", metavar="COLUMN", help="Risk never rises as it rises; repeatable."),
     ] = None,
+    monotonic_targets: Annotated[
+        list[str] | None,
+        Option(
+            "--monotonic-target",
+            metavar="NAME",
+            help="A label or event that is the risk; by default all labels and the first event.",
+        ),
+    ] = None,
     as_json: options.JsonOption = False,
 ) -> None:
     """Write a job file with every setting, chosen for the dataset."""
-    settings = target_worker_count or 1, increasing or (), decreasing or ()
+    settings = target_worker_count or 1, increasing or (), decreasing or (), monotonic_targets or ()
     if warm_start is not None:
         from exactring.tuning.next_job import write_next_job_file
 
-        paths = dataset, warm_start, output_path
-        print_result(write_next_job_file(*paths, trial_count, *settings), as_json)
+        result = write_next_job_file(dataset, warm_start, output_path, trial_count, *settings)
+        print_result(result, as_json)
         return
     from exactring.tuning.job_writer import write_job_file
     from exactring.tuning.trials import Score

@@ -64,7 +64,8 @@ def load_job(
         if read_warm_start is None:
             raise ValueError(f"{job_path} sets model.warm_start: pass read_warm_start")
         warm_start = read_warm_start(paths.warm_start)
-        warm_start_hash, default_version = warm_start.weights_hash, warm_start.numerics_version
+        warm_start_hash = warm_start.weights_hash
+        default_version = default_version if data.targets else warm_start.numerics_version
     if job_file.numerics_version is None:
         job_file = replace(job_file, numerics_version=default_version)
     bitmaps: dict[str, bytes] = {}
@@ -222,7 +223,10 @@ def _format_value(value: object, is_exact: bool) -> str:
 
 
 def _normalize_column_names(job_file: JobFile) -> JobFile:
-    tables: dict[str, object] = {"columns": tuple(map(normalize_name, job_file.model.columns))}
+    tables: dict[str, object] = {
+        key: tuple(map(normalize_name, getattr(job_file.model, key)))
+        for key in ("columns", "monotonic_targets")
+    }
     for key in ("embedding_sizes", "monotonic"):
         table = getattr(job_file.model, key)
         tables[key] = normalized = {normalize_name(name): value for name, value in table.items()}

@@ -1,4 +1,4 @@
-"""Durations with censoring and competing events as hazard targets, and back to incidences.
+"""Durations with censoring and competing events as hazard targets.
 
 The hazards are the last targets, ordered by interval and then by event. Each is the probability of
 its event in its interval, given that no earlier hazard is 1. They form one chain of conditional
@@ -85,16 +85,6 @@ def estimate_incidences(counts: Int64Array) -> Float64Array:
     survival = np.cumprod(1 - counts[:-1, :-1].sum(axis=0) / at_risk)
     increments: Float64Array = counts[:-1, :-1] / at_risk * np.append(1, survival[:-1])
     return np.cumsum(increments, axis=1)
-
-
-def compute_incidences(layout: HazardLayout, probabilities: NDArray[np.floating]) -> Float64Array:
-    """Return the probabilities of all targets, with each hazard as its cumulative incidence."""
-    results = probabilities.astype(np.float64)
-    hazards = results[:, layout.first_index :]
-    hazards[:, 1:] *= np.cumprod(1 - hazards[:, :-1], axis=1)
-    shape = len(results), len(layout.horizons), len(layout.events)
-    hazards[:] = np.cumsum(hazards.reshape(shape), axis=1).reshape(hazards.shape)
-    return results
 
 
 def fit_hazard_targets(layout: HazardLayout, counts: Int64Array) -> list[Target]:

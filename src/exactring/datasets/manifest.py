@@ -338,6 +338,8 @@ def summarize_targets(
         weight_sums = item.weight_sum - positive_sum, positive_sum
         counts.append(
             TargetCounts(
+                name=target.name,
+                event=target.event or UNSET,
                 is_fraction=target.kind == "fraction",
                 record_count=item.record_count,
                 positive_count=item.value_sum // TARGET_SCALE,

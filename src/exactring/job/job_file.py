@@ -16,6 +16,7 @@ from exactring.job.constraints import (
     describe_constraints,
     index_synthetic_columns,
     resolve_constraints,
+    resolve_monotonic_targets,
 )
 from exactring.job.default_rates import (
     BETA1_VALUES,
@@ -97,6 +98,7 @@ class ModelSection(Spec, frozen=True, kw_only=True):
     level_table_width: Annotated[int, Meta(ge=2, le=MAX_LEVEL_TABLE_WIDTH)] | None = None
     column_dropout: Decimal | None = None
     monotonic: dict[str, Direction] = msgspec.field(default_factory=dict)
+    monotonic_targets: tuple[str, ...] = ()
     # Among many weak columns a selection gains about 0.015 AUC. Empty selects all: the right
     # count needs validation: `init` sets it where its trials gain (journal/column-selection.md).
     columns: tuple[str, ...] = ()
@@ -232,7 +234,7 @@ def describe_job_file(job: Job) -> dict[str, Any]:
         model["monotonic"] = describe_constraints(job.model.monotonic)
     if job.model.columns:
         model["columns"] = list_selected_names(job)
-    for name in ("warm_start_hash", "parent_weights_hash"):
+    for name in ("warm_start_hash", "parent_weights_hash", "parent_targets"):
         model.pop(name, None)
     table["data"] = {name: table.pop(name) for name in ("synthetic", "block_size")}
     del table["exclusions"]
@@ -275,7 +277,7 @@ def _resolve_model(
         warm_start_hash=warm_hash,
     )
     if not objective.has_level_tables:
-        names = "level_table_width", "column_dropout", "monotonic", "columns"
+        names = "level_table_width", "column_dropout", "monotonic", "monotonic_targets", "columns"
         _refuse_newer_keys("model", model, names, 2)
         return spec
     column_dropout = model.column_dropout or Decimal(0)
@@ -283,6 +285,9 @@ def _resolve_model(
     indices = [item.index for item in constraints]
     if len(set(indices)) < len(indices) or max(indices, default=-1) >= data.numeric_column_count:
         raise InputError(f"model.monotonic has the invalid column indices {indices}")
+    targets = resolve_monotonic_targets(model.monotonic_targets, data)
+    if model.monotonic_targets and not constraints:
+        raise InputError(f"model.monotonic_targets = {list(targets)} needs model.monotonic")
     columns = resolve_columns(model.columns, numeric_indices, data)
     if columns and (omitted := sorted(set(model.monotonic) - set(model.columns))):
         raise InputError(f"model.monotonic names {omitted}, which model.columns omits")
@@ -291,6 +296,7 @@ def _resolve_model(
         level_table_width=model.level_table_width or DEFAULT_LEVEL_TABLE_WIDTH,
         column_dropout=_check_decimal("model.column_dropout", column_dropout, "0", "0.9"),
         monotonic=constraints or msgspec.UNSET,
+        monotonic_targets=targets if constraints and targets else msgspec.UNSET,
         columns=columns or msgspec.UNSET,
     )
 

@@ -70,6 +70,8 @@ def _get_bitmap_hash(records: RecordSet | UnsetType) -> str | None:
 class TargetCounts(Spec, frozen=True, kw_only=True):
     """The totals of one column of a target matrix, over the records in which it is not masked."""
 
+    name: str | UnsetType = UNSET
+    event: str | UnsetType = UNSET  # of a hazard
     is_fraction: bool = False
     record_count: Index
     positive_count: Index  # the sum of the values, rounded down
@@ -172,10 +174,13 @@ class ModelSpec(Spec, frozen=True, kw_only=True):
     dropout: Decimal = Decimal(0)
     warm_start_hash: str | None = None  # weights hash of step 0, which a bundle provides
     parent_weights_hash: str | UnsetType = UNSET  # that bundle's, if its vocabularies differ
+    # If that bundle's targets differ: the index there of each target, or -1 for a new one.
+    parent_targets: tuple[int, ...] | UnsetType = UNSET
     # A key of numerics version 2 is UNSET in a version 1 job, so that its JSON and hash omit it.
     level_table_width: int | UnsetType = UNSET  # inputs per numeric column
     column_dropout: Decimal | UnsetType = UNSET
     monotonic: tuple[Constraint, ...] | UnsetType = UNSET  # by index; UNSET instead of empty
+    monotonic_targets: tuple[str, ...] | UnsetType = UNSET  # set for monotonic with a target matrix
     columns: tuple[SelectedColumn, ...] | UnsetType = UNSET  # by index; UNSET instead of all
 
 

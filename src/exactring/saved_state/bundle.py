@@ -232,4 +232,5 @@ def _resolve_again(job: Job) -> Job:
     job = resolve_job(
         job_file, job.data, job.exclusions, model.warm_start_hash, indices, job.training_counts
     )
-    return replace(job, model=replace(job.model, parent_weights_hash=model.parent_weights_hash))
+    parent = {name: getattr(model, name) for name in ("parent_weights_hash", "parent_targets")}
+    return replace(job, model=replace(job.model, **parent))

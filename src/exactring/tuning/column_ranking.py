@@ -15,9 +15,10 @@ from exactring.job.layout import ERROR_FRACTION
 from exactring.kernels.jit import compile_kernel
 from exactring.numerics.model.formats import LOGIT_FRACTION, LOGIT_LIMIT
 from exactring.numerics.model.loss import SIGMOID_TABLE
-from exactring.tuning.records import draw_sort_keys, select_records
+from exactring.tuning.records import count_minority, draw_sort_keys, select_records, split_by_target
 
 _MAX_VALUE_COUNT = 1 << 26  # records times columns; a larger table is sampled
+_MAX_TARGET_COUNT = 16  # each gets its own trees
 _LEVELS_PER_BIN = 8
 _BIN_COUNT = 256 // _LEVELS_PER_BIN + 1  # bin 0 is the missing level
 _TREE_COUNT, _TREE_DEPTH = 60, 3
@@ -31,6 +32,19 @@ _ONE = 1 << ERROR_FRACTION
 
 def rank_columns(records: Batch) -> Int64Array:
     """Return the indices of all columns, the most useful first. Numeric indices come first."""
+    labelled = sorted(split_by_target(records), key=lambda item: -count_minority(item[1]))
+    gains = [
+        _measure_gains(select_records(records, rows)._replace(labels=labels))
+        for rows, labels in labelled[:_MAX_TARGET_COUNT]
+        if len(rows) > 0
+    ]
+    return np.lexsort(
+        -sum(gains, np.zeros((2, records.levels.shape[1] + records.categories.shape[1])))
+    )
+
+
+def _measure_gains(records: Batch) -> NDArray[np.float64]:
+    """Return each column's highest gain at a root, and the sum of its gains, for one label."""
     column_count = records.levels.shape[1] + records.categories.shape[1]
     order = np.argsort(draw_sort_keys(len(records.labels)), kind="stable")
     records = select_records(records, order[: _MAX_VALUE_COUNT // column_count])
@@ -38,7 +52,7 @@ def rank_columns(records: Batch) -> Int64Array:
     weight_sum = max(1, int(weights.sum()))
     base_rate = int(labels @ weights) * _ONE // weight_sum
     penalty = _L2_PENALTY * _ONE * weight_sum / len(labels)
-    minority_count = int(np.bincount(labels, minlength=2).min())
+    minority_count = count_minority(records.labels)
     rate = _MAX_LEARNING_RATE * math.sqrt(min(minority_count / _FULL_RATE_MINORITY_COUNT, 1))
     bins = _assign_bins(records, weights * (labels * _ONE - base_rate))
     logit_indices = np.full(len(labels), np.searchsorted(SIGMOID_TABLE, base_rate))
@@ -66,7 +80,7 @@ def rank_columns(records: Batch) -> Int64Array:
         logit_indices = (logit_indices + changes.round().astype(np.int64)[nodes]).clip(
             0, 2 * LOGIT_LIMIT
         )
-    return np.lexsort((-root_gains, -total_gains))
+    return np.array([root_gains, total_gains])
 
 
 def _assign_bins(records: Batch, residuals: Int64Array) -> Bytes:

@@ -14,6 +14,7 @@ from exactring.datasets.bitmaps import open_bitmaps
 from exactring.datasets.bundle_files import check_outside_bundles
 from exactring.datasets.manifest import read_data_summary, read_manifest
 from exactring.datasets.source import open_source
+from exactring.datasets.target_summary import describe_targets
 from exactring.errors import InputError
 from exactring.ingest.options import normalize_name
 from exactring.job.arrays import Batch
@@ -23,6 +24,7 @@ from exactring.job.hashes import hash_job
 from exactring.job.job_file import describe_job_file
 from exactring.job.layout import Layout
 from exactring.job.spec import Constraint, Direction, Job, JobPaths
+from exactring.job.targets import list_target_counts
 from exactring.numerics.sampling.excluded_records import collect_excluded_records
 from exactring.object_store import S3Path
 from exactring.saved_state.outputs import write_output_file
@@ -60,6 +62,7 @@ def write_job_file(
     target_worker_count: int = 1,
     increasing: Sequence[str] = (),
     decreasing: Sequence[str] = (),
+    monotonic_targets: Sequence[str] = (),
 ) -> InitResult:
     """Create the job file output_path for dataset. Equal datasets give equal settings.
 
@@ -70,7 +73,9 @@ def write_job_file(
     check_output_path(output_path, dataset, "dataset")
     data = read_data_summary(dataset)
     constraints = read_constraints(dataset, increasing, decreasing)
-    settings = choose_settings(data)._replace(monotonic=constraints)
+    settings = choose_settings(data)._replace(
+        monotonic=constraints, monotonic_targets=normalize_targets(monotonic_targets)
+    )
     job, scores = build_job(settings, data), dict[Settings, Score]()
 
     choose_batch_factor(job, target_worker_count)  # refuses a bad count before the trials
@@ -89,7 +94,14 @@ def write_job_file(
     job, score = scale_job(job, target_worker_count), scores.get(settings)
     score = score if score and math.isfinite(score.log_loss) else None
     with write_output_file(output_path, is_exclusive=True) as file:
-        file.write(_format_job(job, settings, format_relative_path(dataset, output_path)).encode())
+        file.write(
+            _format_job(
+                job,
+                settings,
+                format_relative_path(dataset, output_path),
+                format_target_comments(dataset),
+            ).encode()
+        )
     return InitResult(
         job_hash=hash_job(job),
         steps=job.steps,
@@ -103,7 +115,8 @@ def write_job_file(
 
 def _count_record_bytes(job: Job) -> int:
     data = job.data
-    return data.included_count * (data.numeric_column_count + 4 * len(data.categorical_names) + 5)
+    feature_bytes = data.numeric_column_count + 4 * len(data.categorical_names)
+    return data.included_count * (feature_bytes + 4 + (2 * len(data.targets or ()) or 1))
 
 
 def _confirm_settings(
@@ -143,6 +156,16 @@ def read_constraints(
     )
 
 
+def normalize_targets(names: Sequence[str]) -> tuple[str, ...]:
+    if isinstance(names, str):
+        raise InputError(f"monotonic_targets = {names!r} must not be a single string")
+    return tuple(map(normalize_name, names))
+
+
+def format_target_comments(dataset: Path) -> str:
+    return "".join(f"# {x.format_line()}\n" for x in describe_targets(read_manifest(dataset)))
+
+
 def format_toml_value(value: object) -> str:
     if isinstance(value, dict):
         pairs = (" = ".join(map(format_toml_value, pair)) for pair in value.items())
@@ -175,7 +198,10 @@ def _choose_trial_count(job: Job, requested_count: int | None) -> int:
         )
     if requested_count is not None:
         return requested_count
-    has_both_classes = min(data.positive_count, count - data.positive_count) >= _MIN_CLASS_COUNT
+    has_both_classes = any(
+        min(item.positive_count, item.record_count - item.positive_count) >= _MIN_CLASS_COUNT
+        for item in list_target_counts(job)
+    )
     needs_trials = count < LARGE_RECORD_COUNT or data.column_count > _MAX_UNTUNED_COLUMN_COUNT
     if not needs_trials or not has_both_classes or byte_count > _MAX_TRIAL_BYTES:
         return 0
@@ -197,7 +223,7 @@ def format_relative_path(directory: Path, output_path: Path) -> str:
     return name
 
 
-def _format_job(job: Job, settings: Settings, dataset: str) -> str:
+def _format_job(job: Job, settings: Settings, dataset: str, comments: str) -> str:
     model, optimizer_keys = job.model, describe_job_file(job)["optimizer"]
     optimizer_lines = "".join(
         f"{name} = {format_toml_value(optimizer_keys[name])}\n"
@@ -206,7 +232,7 @@ def _format_job(job: Job, settings: Settings, dataset: str) -> str:
     epoch_count = job.steps * job.global_batch_size / job.data.included_count
     return f"""\
 # Written by `exactring init` for {job.data.included_count:,} records: {epoch_count:.1f} epochs.
-numerics_version = {job.numerics_version}
+{comments}numerics_version = {job.numerics_version}
 seed = {job.seed}
 steps = {job.steps}
 global_batch_size = {job.global_batch_size}
@@ -223,6 +249,7 @@ residual = {json.dumps(model.residual)}
 dropout = {model.dropout:f}
 column_dropout = {model.column_dropout:f}
 monotonic = {format_toml_value(describe_constraints(settings.monotonic))}
+monotonic_targets = {format_toml_value(model.monotonic_targets or ())}
 columns = {format_toml_value(list_selected_names(job))}
 
 [optimizer]

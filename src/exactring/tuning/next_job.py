@@ -30,7 +30,9 @@ from exactring.tuning.job_writer import (
     InitResult,
     check_output_path,
     format_relative_path,
+    format_target_comments,
     format_toml_value,
+    normalize_targets,
     read_constraints,
 )
 from exactring.tuning.large_batch import scale_job
@@ -47,6 +49,7 @@ def write_next_job_file(
     target_worker_count: int = 1,
     increasing: Sequence[str] = (),
     decreasing: Sequence[str] = (),
+    monotonic_targets: Sequence[str] = (),
 ) -> InitResult:
     """Create the job file output_path, which continues the bundle's model on dataset."""
     if trial_count:
@@ -57,7 +60,12 @@ def write_next_job_file(
     check_output_path(output_path, dataset, "dataset")
     check_output_path(output_path, bundle_directory, "bundle")
     parent = Bundle(bundle_directory).job
-    table = _choose_table(parent, read_data_summary(dataset).included_count, target_worker_count)
+    data = read_data_summary(dataset)
+    table = _choose_table(parent, data.included_count, target_worker_count)
+    names = {item.event or item.name for item in data.targets or ()}
+    kept = [name for name in table["model"].pop("monotonic_targets", ()) if name in names]
+    if targets := normalize_targets(monotonic_targets) or kept:
+        table["model"]["monotonic_targets"] = targets
     if constraints := read_constraints(dataset, increasing, decreasing):
         table["model"]["monotonic"] = describe_constraints(constraints)  # must be the bundle's
     table["data"]["path"] = str(dataset.resolve())
@@ -71,7 +79,9 @@ def write_next_job_file(
         f"{job.steps * job.global_batch_size / count:.1f} epochs.\n"
     )
     with write_output_file(output_path, is_exclusive=True) as file:
-        file.write("".join([header, *_format_table(table)]).encode())
+        file.write(
+            "".join([header, format_target_comments(dataset), *_format_table(table)]).encode()
+        )
     return InitResult(
         job_hash=hash_job(job),
         steps=job.steps,

@@ -50,6 +50,7 @@ class Settings(NamedTuple):
     algorithm: Algorithm = "adamw"
     block_size: int = 1
     monotonic: tuple[Constraint, ...] = ()
+    monotonic_targets: tuple[str, ...] = ()
     column_count: int | None = None  # the best columns, besides the constrained ones; None: all
 
 
@@ -138,6 +139,7 @@ def build_job(
             dropout=settings.dropout,
             column_dropout=settings.column_dropout,
             monotonic=describe_constraints(settings.monotonic),
+            monotonic_targets=settings.monotonic_targets,
             columns=tuple(columns or ()),
         ),
         optimizer=OptimizerSection(

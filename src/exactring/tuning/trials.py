@@ -1,16 +1,17 @@
 """The cross-validated score of some settings. It is the same on every machine."""
 
 import math
+import statistics
 from typing import NamedTuple
 
 import numpy as np
-from msgspec import UNSET
 from msgspec.structs import replace
 
 from exactring.datasets.bitmaps import Bitmaps
+from exactring.datasets.manifest import TARGET_SCALE
 from exactring.datasets.source import RecordSource
 from exactring.errors import OverflowRefusal
-from exactring.job.arrays import Batch, Int32Array, Int64Array
+from exactring.job.arrays import MASKED_TARGET, Batch, Bytes, Int32Array, Int64Array
 from exactring.job.layout import Layout
 from exactring.job.spec import DataSummary, Job
 from exactring.kernels.task_queue import NO_THREAD_STATE
@@ -24,10 +25,14 @@ from exactring.system.background import ThreadExecutor
 from exactring.system.resources import count_available_cores
 from exactring.tuning.column_ranking import rank_columns
 from exactring.tuning.records import (
+    count_minority,
     draw_sort_keys,
     select_columns,
     select_records,
+    split_by_target,
     summarize_columns,
+    summarize_records,
+    view_targets,
 )
 from exactring.tuning.settings import Settings, build_job
 
@@ -63,10 +68,12 @@ class CrossValidation:
         """records are the included records of the dataset that data describes."""
         self._data, self._records = data, records
         # Dealing out each class in a random order gives every fold the same base rate.
-        order = np.lexsort((draw_sort_keys(len(records.labels)), records.labels))
+        keys = view_targets(records).T // TARGET_SCALE + (view_targets(records).T == MASKED_TARGET)
+        order = np.lexsort((draw_sort_keys(len(records.labels)), *keys))
         self._folds = np.empty(len(order), np.int64)
         self._folds[order] = np.arange(len(order)) % FOLD_COUNT
-        self.minority_count = max(1, int(np.bincount(records.labels, minlength=2).min()))
+        counts = [count_minority(labels) for _, labels in split_by_target(records)]
+        self.minority_count = max(1, statistics.median_low(counts))
         self._fold_count = min(
             FOLD_COUNT, math.ceil(FOLD_COUNT * _VALIDATION_MINORITY_COUNT / self.minority_count)
         )
@@ -123,21 +130,18 @@ class CrossValidation:
         job = self._build_fold_job(settings, training, fold)
         logits = _train_and_predict(job, _MemorySource(training), validation)
         auc = _compute_auc(logits, validation)
-        logits = np.where(validation.labels, -logits, logits).clip(-LOGIT_LIMIT, LOGIT_LIMIT)
-        return int(SOFTPLUS_TABLE[LOGIT_LIMIT + logits] @ validation.weights.astype(np.int64)), auc
+        logits, targets = (
+            logits.clip(-LOGIT_LIMIT, LOGIT_LIMIT),
+            view_targets(validation).astype(np.int64),
+        )
+        losses = SOFTPLUS_TABLE[LOGIT_LIMIT - logits] * targets
+        losses += SOFTPLUS_TABLE[LOGIT_LIMIT + logits] * (TARGET_SCALE - targets)
+        losses = np.where(targets == MASKED_TARGET, 0, losses // TARGET_SCALE)
+        return sum((validation.weights.astype(np.int64) @ losses).tolist()), auc
 
     def _build_fold_job(self, settings: Settings, training: Batch, fold: int) -> Job:
         """The batch shrinks with the data, so that the steps and the epochs stay the same."""
-        data = replace(
-            self._data,
-            record_count=len(training.labels),
-            positive_count=int(training.labels.sum()),
-            excluded_ranges=(),
-            excluded_records=UNSET,
-        )
-        if data.weight_sums:
-            sums = (int(training.weights[training.labels == label].sum()) for label in (0, 1))
-            data = replace(data, weight_sums=tuple(sums))
+        data = summarize_records(self._data, training)
         settings = settings._replace(
             batch_size=settings.batch_size * (FOLD_COUNT - 1) // FOLD_COUNT
         )
@@ -161,14 +165,25 @@ def _train_and_predict(
     trainer = LocalTrainer(job, source, pool, bitmaps=bitmaps)
     for _ in range(job.steps):
         trainer.run_step()
-    return compute_logits(job, trainer.layout, trainer.weights, records, pool)
+    logits = compute_logits(job, trainer.layout, trainer.weights, records, pool)
+    return logits.reshape(len(logits), trainer.layout.target_count)
 
 
 def _compute_auc(logits: Int32Array, records: Batch) -> float:
+    """Return the mean over the targets, in which those with a rare class count less."""
+    aucs, shares = [], []
+    for column, (rows, labels) in zip(logits.T, split_by_target(records), strict=True):
+        aucs.append(_compute_label_auc(column[rows], labels, records.weights[rows]))
+        shares.append(math.sqrt(max(1, count_minority(labels))))
+    total = math.fsum(shares)
+    return math.fsum(auc * (share / total) for auc, share in zip(aucs, shares, strict=True))
+
+
+def _compute_label_auc(logits: Int32Array, labels: Bytes, weights: Int32Array) -> float:
     """Return 1/2 unless both classes have a positive weight."""
-    if not records.weights.any():
+    if not weights.any():
         return 0.5
     histogram = ScoreHistogram()
-    histogram.add_rows(compute_probabilities(logits), records.labels, records.weights)
+    histogram.add_rows(compute_probabilities(logits), labels, weights)
     auc = histogram.compute_evaluation(0, "").metrics.auc
     return 0.5 if auc is None else auc

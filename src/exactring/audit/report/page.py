@@ -251,8 +251,10 @@ def _build_responses(facts: Facts) -> Iterator[Element]:
         names = [targets[index].name for index in select_plotted_targets(targets)]
         yield _build_table(["line", "prediction of target"], list(enumerate(names, 1)))
     if facts.job.model.monotonic:
+        names = list(facts.job.model.monotonic_targets or ())
         yield _build_note(
-            "The weights prove each constraint for every row in which its column is present."
+            "The weights prove each constraint for every row in which its column is present"
+            + (f", in the predictions of {names}." if names else ".")
         )
     for curve in curves:
         caption = f"{curve.column}: {curve.direction or 'not constrained'}"

@@ -10,6 +10,7 @@ from typing import NamedTuple
 import numpy as np
 
 from exactring.job.arrays import Bytes, Int8Array, Int32Array, Int64Array
+from exactring.job.constraints import list_target_signs
 from exactring.job.layout import (
     LEVEL_SEGMENT_COUNT,
     LEVEL_WEIGHT_FRACTION,
@@ -96,7 +97,10 @@ def _get_signs(job: Job, layout: Layout, chunk: Chunk) -> tuple[Int8Array, Int8A
     """Return the signs of a weight chunk's inputs, and their products with those of its units."""
     layer_index, (rows, columns) = layout.tensors[chunk.tensor_index].layer_index, chunk.slices
     inputs = _list_signs(job, layout, layer_index)[columns]
-    return inputs, _list_signs(job, layout, layer_index + 1)[rows, None] * inputs
+    units = _list_signs(job, layout, layer_index + 1)[rows, None]
+    if layer_index == layout.layer_count - 1:  # a target without a sign may use all its inputs
+        inputs = inputs * abs(units)
+    return inputs, units * inputs
 
 
 def _build_weight_codes(job: Job, layout: Layout, chunk: Chunk) -> Bytes:
@@ -113,7 +117,7 @@ def _list_signs(job: Job, layout: Layout, layer_index: int) -> Int8Array:
             signs[item.index * width : (item.index + 1) * width] = item.sign
         return signs
     if layer_index == layout.layer_count:
-        return np.ones(layout.target_count, np.int8)
+        return np.array(list_target_signs(job), np.int8)
     unit_count = job.model.hidden_sizes[layer_index - 1]
     units = np.arange(unit_count)
     return np.where(units < count_signed_units(unit_count), 1 - units % 2 * 2, 0).astype(np.int8)

@@ -1,5 +1,6 @@
-"""Step 0 of a warm start: the parent's model file, with the embedding rows of the new job."""
+"""Step 0 of a warm start: the parent's model file, with the keys and targets of the new job."""
 
+import functools
 from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path
 
@@ -15,7 +16,7 @@ from exactring.job.arrays import Int32Array, Int64Array
 from exactring.job.layout import Layout
 from exactring.job.numerics import get_numerics
 from exactring.job.packed_integers import pack_pairs, unpack_pairs
-from exactring.job.spec import Job, PilotSpec, RowMap
+from exactring.job.spec import Job, PilotSpec, RowMap, TargetCounts
 from exactring.numerics.optimizers.initialization import initialize_master
 from exactring.storage.checkpoints.model_file import ModelFile
 from exactring.storage.checkpoints.model_stream import ModelStream
@@ -43,8 +44,13 @@ class _OptimizerPilot(msgspec.Struct):
     pilot: PilotSpec | msgspec.UnsetType = msgspec.UNSET
 
 
-class _JobPilot(msgspec.Struct):
+class _DataTargets(msgspec.Struct):
+    targets: tuple[TargetCounts, ...] | msgspec.UnsetType = msgspec.UNSET
+
+
+class _ParentJob(msgspec.Struct):
     optimizer: _OptimizerPilot
+    data: _DataTargets
 
 
 def has_equal_pilot(layout: Layout, parent_layout: Layout) -> bool:
@@ -60,10 +66,11 @@ def _read_parent_layout(directory: Path, job: Job, row_maps: Sequence[RowMap]) -
     if job.model.parent_weights_hash and sampler.has_forward_sampling:
         try:
             content = read_regular_file(directory / JOB_NAME, MAX_DOCUMENT_BYTES)
-            pilot = msgspec.json.decode(content, type=_JobPilot).optimizer.pilot
+            parent = msgspec.json.decode(content, type=_ParentJob)
         except (OSError, *DECODE_ERRORS) as error:
             raise InputError(f"cannot read {directory / JOB_NAME}: {error}") from error
-        job = replace(job, optimizer=replace(job.optimizer, pilot=pilot))
+        optimizer = replace(job.optimizer, pilot=parent.optimizer.pilot)
+        job = replace(job, optimizer=optimizer, data=replace(job.data, targets=parent.data.targets))
     return Layout(job)
 
 
@@ -73,7 +80,8 @@ class ParentModel:
     source is the bundle's directory, with which reads are thread-safe, or a stream of its model.
     row_maps has one item for each embedding table, or none if the vocabularies are the parent's.
     A new key starts as a copy of the unknown keys' row, so step 0 scores it as the parent does.
-    The pilot starts anew unless the parent's has the same shapes and vocabularies.
+    A new target has output weights of zero, and the bias of its mean.
+    The pilot starts anew unless the parent's has the same shapes, vocabularies and targets.
     """
 
     def __init__(
@@ -84,7 +92,9 @@ class ParentModel:
             parent_layout = _read_parent_layout(source, job, row_maps)
         else:
             parent_layout = source.layout
-        self._copies_pilot = not row_maps and has_equal_pilot(layout, parent_layout)
+        is_mapped = row_maps or job.model.parent_targets
+        self._copies_pilot = not is_mapped and has_equal_pilot(layout, parent_layout)
+        self._parent_layout = parent_layout
         self._first_parent_table = parent_layout.dense_tensor_count
         self._file = ModelFile(source, parent_layout) if isinstance(source, Path) else source
         self._runs = [
@@ -97,12 +107,40 @@ class ParentModel:
         indices, layout = list(chunk_indices), self._layout
         first_mapped = layout.dense_chunk_count - len(layout.pilot_chunks)
         first_mapped = layout.chunk_count if self._copies_pilot else first_mapped
-        yield from self._file.read_chunks(index for index in indices if index < first_mapped)
+        yield from self._read_dense([index for index in indices if index < first_mapped])
         for index in indices:
             if index >= max(first_mapped, layout.dense_chunk_count):
                 yield self._read_embeddings(index)
             elif index >= first_mapped:
                 yield initialize_master(self._job, layout, index)
+
+    def _read_dense(self, indices: list[int]) -> Iterator[Int32Array]:
+        if not self._job.model.parent_targets:
+            yield from self._file.read_chunks(indices)
+            return
+        layout, first_tensor = self._layout, 2 * (self._layout.layer_count - 1)
+        start, _, stop = layout.tensor_chunk_starts[first_tensor : first_tensor + 3].tolist()
+        yield from self._file.read_chunks(index for index in indices if index < start)
+        for chunk in (layout.chunks[index] for index in indices if start <= index < stop):
+            yield self._output_layer[chunk.tensor_index - first_tensor][chunk.slices].flatten()
+        shift = int(self._parent_layout.tensor_chunk_starts[first_tensor + 2]) - stop
+        yield from self._file.read_chunks(index + shift for index in indices if index >= stop)
+
+    @functools.cached_property
+    def _output_layer(self) -> tuple[Int32Array, Int32Array]:
+        """The weights and the biases of the job's targets."""
+        job, parent, first_tensor = (
+            self._job,
+            self._parent_layout,
+            2 * len(self._job.model.hidden_sizes),
+        )
+        indices = range(*parent.tensor_chunk_starts[[first_tensor, first_tensor + 2]])
+        *parts, biases = self._file.read_chunks(indices)
+        weights = np.concatenate(parts).reshape(parent.target_count, -1)
+        sources = np.array(job.model.parent_targets)
+        bias_chunk = int(self._layout.tensor_chunk_starts[first_tensor + 1])
+        priors, is_new = initialize_master(job, self._layout, bias_chunk), sources == NEW_ROW
+        return weights[sources] * ~is_new[:, None], np.where(is_new, priors, biases[sources])[None]
 
     def _read_embeddings(self, chunk_index: int) -> Int32Array:
         tensor_index, row_start, row_count, _, width = self._layout.chunks[chunk_index]
