@@ -35,6 +35,15 @@ def wait_for_generation(cluster, machine_count):
     wait_until(is_training)
 
 
+def start_with_fixed_suspicion_timeout(start_cluster):
+    cluster = start_cluster(machine_count=5, options=OPTIONS)
+    cluster.kill_hosts("coordinator-0")
+    cluster.product_command = build_command("fixed-suspicion-timeout")
+    cluster.start_hosts("coordinator-0")
+    cluster.wait_for_all_machines()
+    return cluster
+
+
 def finish_from_memory(cluster):
     cluster.finish()
     sources = [event["source"] for event in list_events(cluster, "generation_started")]
@@ -52,11 +61,7 @@ def finish_from_memory(cluster):
 )
 def test_suspect_returns_with_old_frames(start_cluster, machine, failpoints):
     """Ranks 0 and 4 are roots of summary trees, so their pause delivers a result only in part."""
-    cluster = start_cluster(machine_count=5, options=OPTIONS)
-    cluster.kill_hosts("coordinator-0")
-    cluster.product_command = build_command("fixed-suspicion-timeout")
-    cluster.start_hosts("coordinator-0")
-    cluster.wait_for_all_machines()
+    cluster = start_with_fixed_suspicion_timeout(start_cluster)
     for failpoint in failpoints:
         trigger_failpoint(cluster, f"{failpoint}@{machine}", "pause")
         wait_for_generation(cluster, 4)
@@ -65,6 +70,41 @@ def test_suspect_returns_with_old_frames(start_cluster, machine, failpoints):
     finish_from_memory(cluster)
     suspicions = [e for e in list_events(cluster, "suspected") if machine in e["machines"]]
     assert len(suspicions) >= len(failpoints) and not list_events(cluster, "quarantined")
+
+
+@pytest.mark.parametrize("is_switch", [False, True], ids=["patch", "switch"])
+def test_suspect_of_a_first_step_returns_with_old_frames(start_cluster, is_switch):
+    """Rank 0 is paused in each phase of a repeated step, or of the first step after a switch."""
+    cluster = start_with_fixed_suspicion_timeout(start_cluster)
+    for phase in STEP_PHASES:
+        if is_switch:
+            cluster.signal_hosts(signal.SIGSTOP, ["machine-1"])
+            wait_for_generation(cluster, 4)
+        cluster.arm_failpoint("recovery.report@machine-3", "block")
+        cluster.signal_hosts(signal.SIGCONT if is_switch else signal.SIGSTOP, ["machine-1"])
+        wait_until(lambda: list_events(cluster, "state_changed")[-1]["state"] == "recovering")
+        cluster.arm_failpoint(f"ring.{phase}@machine-0", "pause")
+        cluster.disarm_failpoint("recovery.report@machine-3")
+        cluster.wait_for_failpoint(f"ring.{phase}@machine-0")
+        wait_until(lambda: list_events(cluster, "suspected")[-1]["machines"] == ["machine-0"])
+        wait_for_generation(cluster, 4 if is_switch else 3)
+        cluster.signal_hosts(signal.SIGCONT, ["machine-0", "machine-1"])
+        wait_for_generation(cluster, 5)
+    finish_from_memory(cluster)
+    suspicions = [e for e in list_events(cluster, "suspected") if "machine-0" in e["machines"]]
+    assert len(suspicions) >= len(STEP_PHASES) and not list_events(cluster, "quarantined")
+
+
+@pytest.mark.parametrize("action", ["kill", "pause"])
+@pytest.mark.parametrize("machine", ["machine-0", "machine-2"])
+def test_member_fails_after_the_last_step_before_a_switch(start_cluster, action, machine):
+    cluster = start_cluster(machine_count=4)
+    cluster.arm_failpoint(f"switch.after_last_step@{machine}", action)
+    cluster.start_hosts("machine-4")
+    cluster.wait_for_failpoint(f"switch.after_last_step@{machine}")
+    cluster.wait_for_progress()
+    cluster.signal_hosts(signal.SIGCONT, [machine])
+    finish_from_memory(cluster)
 
 
 @pytest.mark.parametrize("action", ["kill", "pause"])

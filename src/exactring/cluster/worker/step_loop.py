@@ -125,6 +125,7 @@ class StepLoop:
                 self.check_weights()
                 self._save(is_last, check_time_s=time.monotonic() - started_at_s)
             if step == end_step and not is_last:
+                failpoints.hit("switch.after_last_step")
                 self._executor.wait_for_peers(step)
                 if self._start.rank == 0:
                     self._send(GenerationEnded(self._start.generation))
