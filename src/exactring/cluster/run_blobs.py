@@ -5,12 +5,13 @@ from collections.abc import Iterator
 from msgspec.structs import replace
 
 from exactring.cluster.settings import RunSettings
+from exactring.datasets.bitmaps import get_downloaded_bitmap
 from exactring.datasets.manifest import compute_max_vocabulary_bytes
 from exactring.datasets.package import SIDECAR_NAMES, encode_package, hash_package
 from exactring.datasets.record_set_files import list_exclusion_hashes, list_record_set_names
 from exactring.object_store import parse_path
 from exactring.storage.backups.store import BackupStore
-from exactring.storage.blob_store import Copy, read_parts
+from exactring.storage.blob_store import Copy, list_file_copies
 from exactring.storage.commit_record import CommitRecord, hash_content
 from exactring.storage.stored_paths import encode_paths
 
@@ -54,7 +55,7 @@ def list_input_hashes(run: RunSettings) -> set[str]:
 
 def list_input_copies(run: RunSettings, blob_hash: str) -> Iterator[Copy]:
     """Yield the copies in memory, the resumed bundle or backup, the dataset and --backup."""
-    if content := collect_memory_blobs(run).get(blob_hash):
+    if content := collect_memory_blobs(run).get(blob_hash) or get_downloaded_bitmap(blob_hash):
         yield [content]
     if run.resumed_backup:
         yield from BackupStore(run.resumed_backup).list_blob_copies(blob_hash)
@@ -63,8 +64,8 @@ def list_input_copies(run: RunSettings, blob_hash: str) -> Iterator[Copy]:
     max_bytes = compute_max_vocabulary_bytes(sum(run.job.data.categorical_cardinalities))
     for directory in filter(None, (run.paths.bitmap_directory, run.paths.dataset)):
         for name in () if package_names else list_record_set_names(blob_hash):
-            yield read_parts(directory / name)
+            yield from list_file_copies(directory / name)
         for name in package_names or SIDECAR_NAMES:
-            yield read_parts(directory / name, max_bytes)
+            yield from list_file_copies(directory / name, max_bytes)
     if run.options.backup_path:
         yield from BackupStore(parse_path(run.options.backup_path)).list_blob_copies(blob_hash)

@@ -10,7 +10,7 @@ from exactring.errors import InputError
 from exactring.job.arrays import Bytes
 from exactring.job.spec import Job
 from exactring.object_store import StoreUnavailableError
-from exactring.storage.blob_store import BlobStore, Copy, ListCopies, read_parts
+from exactring.storage.blob_store import BlobStore, Copy, ListCopies, list_file_copies
 from exactring.storage.directories.run_paths import BITMAP_DIRECTORY
 from exactring.system.files import create_directory
 from exactring.system.locks import LOCK_FILE, wait_for_lock
@@ -42,9 +42,11 @@ def load_cached_bitmaps(
         with wait_for_lock(store.directory / LOCK_FILE):
             if dataset is not None and bitmap_hash == job.data.bitmap_hash:
                 # This spares the coordinator's link. A holder-only machine may lack the dataset.
-                copy = read_parts(dataset / get_bitmap_name(bitmap_hash), -(-record_count // 8))
+                path, byte_count = dataset / get_bitmap_name(bitmap_hash), -(-record_count // 8)
                 with suppress(OSError, InputError, StoreUnavailableError):
-                    store.restore_blob(bitmap_hash, [count_parts(copy)])
+                    store.restore_blob(
+                        bitmap_hash, map(count_parts, list_file_copies(path, byte_count))
+                    )
             copies = map(count_parts, list_coordinator_copies(bitmap_hash))
             if not store.restore_blob(bitmap_hash, copies):
                 raise InputError(f"the coordinator's {get_bitmap_name(bitmap_hash)} was altered")

@@ -41,9 +41,17 @@ class _UnusableCopyError(Exception):
     """Its __cause__ is the error of a failed read, if there was one."""
 
 
-def read_parts(path: Path, max_bytes: int = MAX_BLOB_BYTES) -> Iterator[bytes]:
+def list_file_copies(path: Path, max_bytes: int = MAX_BLOB_BYTES) -> list[Copy]:
+    """An object is downloaded once. Its second copy rules out damage in transit."""
+    unconfirmed: list[Copy] = [read_parts(path, max_bytes, False)] * isinstance(path, S3Path)
+    return [*unconfirmed, read_parts(path, max_bytes)]
+
+
+def read_parts(
+    path: Path, max_bytes: int = MAX_BLOB_BYTES, confirms_download: bool = True
+) -> Iterator[bytes]:
     """Return a file or object as a copy."""
-    file, byte_count = open_regular_file(path, max_bytes)
+    file, byte_count = open_regular_file(path, max_bytes, confirms_download)
     with file:
         for offset in range(0, byte_count + 1, PART_BYTES):
             yield file.read(min(PART_BYTES, byte_count - offset))
