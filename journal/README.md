@@ -10,6 +10,7 @@ The [manual](../README.md#manual) describes the present. [`bugs/`](bugs/) has th
 - [numerics-version-2](numerics-version-2.md): Level tables and rates by tensor, because the float twin of version 1 was a weak model.
 - [backward-sampling](backward-sampling.md): Only a weighted sample of the small errors runs backward.
 - [forward-sampling](forward-sampling.md): A small pilot network, two steps old, chooses the records that run the model.
+- [hazard-targets](hazard-targets.md): Competing events, censoring inside an interval, and constraints and warm starts with several targets.
 - [target-matrix](target-matrix.md): A numerics version as one value; several targets and large sample weights.
 - [sample-stream](sample-stream.md): A batch is a list of runs, with a digest that telescopes.
 - [weights-hash](weights-hash.md): A SHA-256 tree with 512-byte leaves.

@@ -2,7 +2,9 @@
 
 import itertools
 import shutil
+import sys
 import tomllib
+from pathlib import Path
 
 import numpy as np
 import pyarrow as pa
@@ -19,6 +21,7 @@ from exactring.ingest.options import ColumnFilter
 from exactring.saved_state.bundle import Bundle
 from tests.support.bundles import forge_job, forge_ledger, train_and_export
 from tests.support.commands import list_events, run_command
+from tests.support.guides import run_guide
 from tests.support.loan_books import TARGET_NAMES, TARGET_OPTIONS, build_loan_book
 
 pytestmark = pytest.mark.slow
@@ -173,3 +176,10 @@ def test_warm_starts_keep_add_reorder_and_remove_targets(parent, tmp_path):
     np.testing.assert_allclose(api.predict(single, ROWS), expected[:, 0], atol=0.002)
     several = start_from(single, tmp_path / "several", label=["fraud", "late"])
     np.testing.assert_allclose(api.predict(several, ROWS)[:, 1], expected[:, 0], atol=0.002)
+
+
+def test_the_guide_runs(tmp_path):
+    run_guide("several-targets.md", tmp_path, Path(sys.executable).parent)
+    header = (tmp_path / "predictions.csv").read_text().partition("\n")[0]
+    assert header.count("prediction_") == 8 and "prediction_default_24" in header
+    assert Bundle(tmp_path / "next.bundle").job.model.parent_targets == (*range(1, 8), -1, -1)
