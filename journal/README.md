@@ -128,6 +128,7 @@ The [manual](../README.md#manual) describes the present. [`bugs/`](bugs/) has th
 - [reason-codes](reason-codes.md): Shapley values against a baseline from the bundle.
 - [scoring-graph](scoring-graph.md): `predict` and `evaluate` as tasks, and the commit of their parts.
 - [comparison](comparison.md): Paired confidence intervals from a histogram of scores.
+- [target-scoring](target-scoring.md): Exact cumulative incidences, and metrics of fractions and of censored rows.
 - [weighted-metrics](weighted-metrics.md): Sample weights only with `evaluate --weighted`.
 - [float-export](float-export.md): The float graph rounds as the integer model does.
 
