@@ -76,5 +76,24 @@ Microseconds a row for 51 columns on three threads, in one run each. The reasons
 | 1024, 1024 | 603 | 408 | 1.5x |
 | 2048, 2048, 2048, 512 | 3,833 | 2,951 | 1.3x |
 
-The target is missed for wide networks, in which the later layers have nearly all products. Multiplying only the differences of their inputs was not built:
-one column moves most active units, so the differences should be no sparser than the activations, whose zeros the GEMM already skips.
+The target is missed for wide networks, in which the later layers have nearly all products.
+
+## The limit for the weekly network
+
+A row of 51 columns has 409 hybrids, and each costs 9.4 million products after layer 0: 3.9 billion. At 128 products a cycle and 4 GHz that is 7.5 ms of one core, and `predict_reasons` takes 7.9 to 8.8 ms
+(d4ffc713: 9.1 to 10.7 ms; processor time on a busy host). Three times faster thus means skipping two thirds of the products, without changing a bit. These shares are of 30 rows, on the weekly hidden
+layers after 400 steps of 2,048:
+
+| Inputs of layer | 1 | 2 | 3 |
+|---|---|---|---|
+| Not zero | 46% | 45% | 47% |
+| Different from the previous hybrid's | 32% | 31% | 32% |
+| Not zero in any hybrid of the row | 99% | 93% | 84% |
+
+| Option | Verdict |
+|---|---|
+| Multiply only the differences of consecutive hybrids | Not built. A perfect kernel would reach 3.1x. The [sparse GEMM](sparse-gemm.md) pays for the union of two rows, at 1.2 times the price: about 65% of the dense cost, which the activations' zeros already give. Differences also have 9 bits |
+| Drop the units that a row never activates | Not built. There are almost none |
+| Fewer permutations, or stopping once four columns lead | Rejected. The reasons would change for some applicants |
+
+So the same reasons cannot be three times faster on this network. Reasons are needed only for declined applications, and `--scheduler` spreads them over machines.
