@@ -62,7 +62,7 @@ def test_key_is_private_and_never_overwritten(credentials):
     key = (credentials / "key.pem").read_bytes()
     assert stat.S_IMODE((credentials / "key.pem").stat().st_mode) == 0o600
     with pytest.raises(InputError, match="never overwritten"):
-        create_credentials(credentials)
+        create_credentials(credentials, ["another-host"])
     assert (credentials / "key.pem").read_bytes() == key
 
 

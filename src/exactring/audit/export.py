@@ -41,6 +41,7 @@ from exactring.saved_state.signatures import (
 from exactring.saved_state.sources import (
     BundleSource,
     ClusterSource,
+    Source,
     Step,
     open_saved_run,
 )
@@ -77,9 +78,7 @@ def export_signed_bundle(
     source = open_saved_run(run, credentials, step)
     if isinstance(source, BundleSource) and source.step != source.bundle.summary.step:
         raise InputError(f"--step {step}: a bundle is copied whole; export that step from the run")
-    if isinstance(source, ClusterSource) and (
-        earlier := _find_equal_bundle(source, output_directory, signing_key)
-    ):
+    if earlier := _find_equal_bundle(source, output_directory, signing_key):
         return _report_export(source, *earlier)
     problems: list[str] = []
     with write_bundle_directory(output_directory) as writer:
@@ -100,18 +99,25 @@ def export_signed_bundle(
             f"{output_directory} is a valid bundle, but lacks {len(problems)} archives: "
             f"{problems[0]}"
         )
-    if isinstance(source, ClusterSource):
-        _report_export(source, bundle, verification)
-    return verification
+    return _report_export(source, bundle, verification)
 
 
 def _find_equal_bundle(
-    source: ClusterSource, directory: Path, signing_key: SigningKey | None
+    source: Source, directory: Path, signing_key: SigningKey | None
 ) -> tuple[Bundle, Verification] | None:
     """Return the bundle in directory if it is intact, and has all that this export would write."""
     with suppress(MismatchError):  # a damaged one is refused like any other content
         if (bundle := find_written_bundle(directory)) is None:
             return None
+        if isinstance(source, BundleSource):
+            original, copy = check_bundle(source.bundle), check_bundle(bundle)
+            names = source.bundle.checksums.keys() | bundle.checksums.keys()
+            is_equal = all(
+                source.bundle.checksums.get(name) == bundle.checksums.get(name)
+                for name in names - {SIGNER_NAME}
+            )
+            signer = compute_signer(signing_key) or original.signer
+            return (bundle, copy) if is_equal and copy.signer == signer else None
         history, summary = source.read_newest(lambda history: history), bundle.summary
         record, hashes = (
             history.record,
@@ -127,12 +133,11 @@ def _find_equal_bundle(
     return None
 
 
-def _report_export(
-    source: ClusterSource, bundle: Bundle, verification: Verification
-) -> Verification:
+def _report_export(source: Source, bundle: Bundle, verification: Verification) -> Verification:
     run_id, job_hash = bundle.summary.run_id, bundle.summary.job_hash
     lineage_hash = bundle.checksums.get(LINEAGE_NAME, EMPTY_HASH)
-    source.report_export(run_id, job_hash, lineage_hash, verification.checkpoint_steps)
+    if isinstance(source, ClusterSource):
+        source.report_export(run_id, job_hash, lineage_hash, verification.checkpoint_steps)
     return verification
 
 

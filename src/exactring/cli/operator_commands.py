@@ -111,7 +111,9 @@ def run_credentials(
         print(f"Extended {output_directory}. Copy it to every coordinator, and restart them.")
         return
     create_credentials(output_directory, hosts or ())
-    print(f"Wrote {output_directory}. Copy it to every machine, and keep it secret.")
+    print(
+        f"The credentials are in {output_directory}. Copy it to every machine, and keep it secret."
+    )
 
 
 def run_compile() -> None:

@@ -4,8 +4,11 @@ Such an output is staged inside the directory. Its files then move up, with the 
 need last. The staging directory marks the leftovers of an interrupted move.
 """
 
+import fcntl
 import os
 import shutil
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
 
 from exactring.object_store import S3Path
@@ -19,6 +22,17 @@ def needs_inner_staging(target: Path) -> bool:
         return False
     is_mount_point = _read_mount_id(target) != _read_mount_id(target.parent)
     return is_mount_point or not os.access(target.parent, os.W_OK)
+
+
+@contextmanager
+def lock_directory(directory: Path, flags: int = fcntl.LOCK_EX) -> Iterator[None]:
+    """The lock is on directory itself, because a lock file would be an extra file of the output."""
+    descriptor = os.open(directory, os.O_RDONLY | os.O_DIRECTORY | os.O_NOFOLLOW)
+    try:
+        fcntl.flock(descriptor, flags)
+        yield
+    finally:
+        os.close(descriptor)
 
 
 def list_content(directory: Path) -> list[Path]:

@@ -6,14 +6,15 @@ import re
 import shutil
 import tempfile
 from collections.abc import Callable, Iterable, Iterator
-from contextlib import ExitStack, contextmanager, suppress
+from contextlib import contextmanager, suppress
 from pathlib import Path
-from typing import BinaryIO, cast
+from typing import BinaryIO
 
 from exactring.datasets.bundle_files import CHECKSUMS_NAME, check_outside_bundles
 from exactring.datasets.output_directories import (
     INNER_STAGING_NAME,
     list_content,
+    lock_directory,
     move_content,
     needs_inner_staging,
 )
@@ -23,6 +24,7 @@ from exactring.object_store.exclusive_upload import DirectoryUpload, upload_outp
 from exactring.saved_state.bundle import SUMMARY_NAME, Bundle
 from exactring.saved_state.bundle_writer import BundleWriter
 from exactring.system.files import (
+    TEMPORARY_SUFFIX,
     create_directory,
     read_umask,
     replace_durably,
@@ -31,6 +33,8 @@ from exactring.system.files import (
     sync_file,
 )
 
+_SIGNATURE_RANGE_BYTES = 1 << 20
+_MOUNTED_HEADER_BYTES = 4096
 # What the upload of a bundle writes before CHECKSUMS_NAME.
 _UPLOADED_NAME = re.compile(
     r"(bundle|job|lineage)\.json|(ledger|events)\.jsonl|model\.safetensors|signer\.pem"
@@ -41,12 +45,14 @@ _UPLOADED_NAME = re.compile(
 def check_output_file(
     path: Path,
     suffixes: tuple[str, ...],
+    signature: bytes,
     inputs: Iterable[Path] = (),
     is_replaceable: Callable[[Path], bool] | None = None,
 ) -> None:
-    """Refuse a path whose replacement would destroy an input or alter a bundle.
+    """Refuse a path whose replacement would destroy other content or alter a bundle.
 
-    A directory is refused unless it is_replaceable.
+    signature is a regular expression that the command's own files match. A directory is refused
+    unless it is_replaceable.
     """
     if path.suffix.lower() not in suffixes:
         raise InputError(f"--output {path} must end with {' or '.join(suffixes)}")
@@ -57,26 +63,32 @@ def check_output_file(
     for input_path in inputs:
         if path.resolve().is_relative_to(input_path.resolve()):
             raise InputError(f"--output {path} is, or is inside, the input {input_path}")
+    check_own_file(path, signature)
+
+
+def check_own_file(path: Path, signature: bytes) -> None:
+    """Refuse a file unless it is empty, or signature matches its start or its end."""
+    with report_write_errors(path):
+        if not path.is_file():
+            return
+        with path.open("rb") as file:
+            start = file.read(_SIGNATURE_RANGE_BYTES)
+            file.seek(max(0, path.stat().st_size - _SIGNATURE_RANGE_BYTES))
+            end = file.read()
+    is_incomplete = not any(start[:_MOUNTED_HEADER_BYTES])  # a mounted file gets its header last
+    if not (is_incomplete or re.search(signature, start) or re.search(signature, end)):
+        raise InputError(
+            f"--output {path} exists, and this command did not write it; remove it or choose "
+            "another name"
+        )
 
 
 @contextmanager
 def write_output_file(path: Path, is_exclusive: bool = False) -> Iterator[BinaryIO]:
-    """With is_exclusive, an existing path is refused instead of replaced."""
-    with report_write_errors(path):
-        if isinstance(path, S3Path):
-            with tempfile.NamedTemporaryFile(prefix="exactring-") as staged:
-                yield cast(BinaryIO, staged.file)
-                staged.flush()
-                upload_output_file(path, Path(staged.name), is_exclusive)
-            return
-        create_directory(path.parent)
-        with replace_durably(path, is_exclusive, may_be_mounted=True) as file:
-            yield file
+    """Yield a file that has no name until it is complete, so that a kill leaves none.
 
-
-@contextmanager
-def spool_output_file(path: Path) -> Iterator[BinaryIO]:
-    """Like write_output_file, but the file has no name until it is complete: a kill leaves none."""
+    With is_exclusive, an existing path is refused, unless it has the same content.
+    """
     directory = None if isinstance(path, S3Path) else path.parent
     with report_write_errors(path):
         if directory is not None:
@@ -84,10 +96,25 @@ def spool_output_file(path: Path) -> Iterator[BinaryIO]:
         with _open_unnamed_file(directory) as spool:
             yield spool
             sync_file(spool)
-            if directory is None or not _link_file(spool, path):
+            spool.seek(0)
+            try:
+                if directory is None or not _link_file(spool, path, is_exclusive):
+                    _copy_file(spool, path, is_exclusive)
+            except FileExistsError:
                 spool.seek(0)
-                with write_output_file(path) as file:
-                    shutil.copyfileobj(spool, file)
+                if not (path.is_file() and path.read_bytes() == spool.read()):
+                    raise InputError(
+                        f"--output {path} exists with other content; remove it or choose another "
+                        "name"
+                    ) from None
+
+
+def _copy_file(source: BinaryIO, path: Path, is_exclusive: bool) -> None:
+    if isinstance(path, S3Path):
+        upload_output_file(path, Path(f"/proc/self/fd/{source.fileno()}"), is_exclusive)
+    else:
+        with replace_durably(path, is_exclusive, may_be_mounted=True) as file:
+            shutil.copyfileobj(source, file)
 
 
 def _open_unnamed_file(directory: Path | None) -> BinaryIO:
@@ -98,7 +125,7 @@ def _open_unnamed_file(directory: Path | None) -> BinaryIO:
     return tempfile.TemporaryFile(dir=directory)
 
 
-def _link_file(file: BinaryIO, path: Path) -> bool:
+def _link_file(file: BinaryIO, path: Path, is_exclusive: bool) -> bool:
     """Give an unnamed file the name path. Return False if it cannot be linked there.
 
     A link replaces no file. A kill before the rename leaves a name that the next call reuses.
@@ -110,6 +137,8 @@ def _link_file(file: BinaryIO, path: Path) -> bool:
         try:
             os.link(str(file.fileno()), path, src_dir_fd=descriptor)
         except FileExistsError:
+            if is_exclusive:
+                return False
             os.link(str(file.fileno()), link_path, src_dir_fd=descriptor)
             link_path.replace(path)
     except OSError:
@@ -161,18 +190,31 @@ def write_bundle_directory(directory: Path) -> Iterator[BundleWriter]:
         if needs_inner_staging(target):
             yield from _stage_inside(target)
             return
-        with stage_directory(target) as staging:
+        with stage_directory(target) as staging, lock_directory(staging):
+            _delete_abandoned_staging(target, staging)
             yield BundleWriter(staging)
             staging.rename(target)  # fails if target has gained content meanwhile
         sync_directory(target.parent)
 
 
+def _delete_abandoned_staging(target: Path, staging: Path) -> None:
+    """Delete the staging directories of killed commands.
+
+    A lock may not be visible on another host. Its command then fails, because the rename takes
+    the directory from it at once; a deletion in place could reach into its finished bundle.
+    """
+    pattern = re.compile(rf"\.{re.escape(target.name)}\.[0-9a-f]{{8}}{re.escape(TEMPORARY_SUFFIX)}")
+    with suppress(PermissionError):
+        for path in filter(lambda x: pattern.fullmatch(x.name), list(target.parent.iterdir())):
+            with suppress(OSError), lock_directory(path, fcntl.LOCK_EX | fcntl.LOCK_NB):
+                if any(path.iterdir()):  # an empty one may be about to get its lock
+                    path.rename(staging / path.name)
+                    shutil.rmtree(staging / path.name)
+
+
 def _stage_inside(target: Path) -> Iterator[BundleWriter]:
-    """The lock is on target itself, because a lock file would be an extra file of the bundle."""
     staging = target / INNER_STAGING_NAME
-    with ExitStack() as stack:
-        stack.callback(os.close, descriptor := os.open(target, os.O_RDONLY))
-        fcntl.flock(descriptor, fcntl.LOCK_EX)
+    with lock_directory(target):
         if _has_other_content(target):
             raise InputError(f"--output {target} was written by another command")
         shutil.rmtree(staging, ignore_errors=True)

@@ -43,7 +43,8 @@ def export_float_model(
 
     If has_raw_columns, the ONNX graph includes the preprocessing.
     """
-    check_output_file(output_path, (".onnx",) if has_raw_columns else (".safetensors", ".onnx"))
+    suffixes = (".onnx",) if has_raw_columns else (".safetensors", ".onnx")
+    check_output_file(output_path, suffixes, rb"(?s)\A.{0,32}exactring")  # as producer or key
     source, raw_columns = open_saved_run(run, credentials, step), None
     model = load_model(source)
     tensors, metadata = convert_tensors(model), _describe_model(model)

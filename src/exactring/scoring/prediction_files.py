@@ -28,7 +28,7 @@ from exactring.ingest.sources.chunk import Column
 from exactring.ingest.sources.listing import list_sources, select_snapshot
 from exactring.ingest.sources.stored_fields import find_stored_fields
 from exactring.ingest.sources.worker_paths import locate_sources
-from exactring.saved_state.outputs import check_output_file, report_write_errors, spool_output_file
+from exactring.saved_state.outputs import check_output_file, report_write_errors, write_output_file
 from exactring.scoring import prediction_parts
 from exactring.scoring.graph import ScoringGraph, open_scoring_engine
 from exactring.scoring.loaded_model import ModelPackage, ScoredRows
@@ -36,6 +36,8 @@ from exactring.system.files import create_directory
 
 _logger = logging.getLogger(__name__)
 
+# A CSV header with a score column, or the metadata in the footer of a Parquet file.
+_OUTPUT_SIGNATURE = rb'\A(".*",)?"(probability"|prediction_)|weights_hash'
 _FORMULA_PATTERN = r"^[\s]*[=+\-@]"
 _NUMBER_PATTERN = r"^[+-]?[0-9][0-9.,]*$"
 
@@ -126,7 +128,9 @@ def write_predictions(
     """
     is_csv = output_path.suffix.lower() == ".csv"
     is_replaceable = None if scheduler is None or is_csv else prediction_parts.has_only_parts
-    check_output_file(output_path, (".parquet", ".csv"), input_paths, is_replaceable)
+    check_output_file(
+        output_path, (".parquet", ".csv"), _OUTPUT_SIGNATURE, input_paths, is_replaceable
+    )
     names = [*key_names, *model.describe_output(reason_count).names]
     if len(set(map(normalize_name, names))) < len(names):
         raise InputError(f"--key would give the output a column twice: {names}")
@@ -145,7 +149,7 @@ def write_predictions(
             stored_fields=fields,
         )
         if engine is None:
-            with spool_output_file(output_path) as file:
+            with write_output_file(output_path) as file:
                 parts = model.load_weights().score_rows(sources, **options._asdict())
                 if first := next(parts, None):
                     types = [column.cells.type for column in first[0].copied_columns]
@@ -183,7 +187,7 @@ def _write_in_tasks(engine: Engine, graph: ScoringGraph, output: _OutputFormat, 
         if engine.is_distributed and not output.is_csv:
             prediction_parts.commit_parts(engine, parts, directory, path)
         else:
-            with spool_output_file(path) as file:
+            with write_output_file(path) as file:
                 output.join_parts([directory / part.name for part in parts], file)
     return sum(part.row_count for part in parts)
 

@@ -27,7 +27,7 @@ from exactring.job.spec import Constraint, Direction, Job, JobPaths
 from exactring.job.targets import list_target_counts
 from exactring.numerics.sampling.excluded_records import collect_excluded_records
 from exactring.object_store import S3Path
-from exactring.saved_state.outputs import write_output_file
+from exactring.saved_state.outputs import check_own_file, write_output_file
 from exactring.tuning.large_batch import choose_batch_factor, scale_job
 from exactring.tuning.search import MAX_UNSELECTED_COLUMN_COUNT, LocalSearch
 from exactring.tuning.settings import LARGE_RECORD_COUNT, Settings, build_job, choose_settings
@@ -178,8 +178,9 @@ def format_toml_value(value: object) -> str:
 
 
 def check_output_path(output_path: Path, input_directory: Path, input_kind: str) -> None:
-    if output_path.exists():
-        raise InputError(f"--output {output_path} exists; remove it or choose another name")
+    if output_path.is_dir():
+        raise InputError(f"--output {output_path} exists and is a directory")
+    check_own_file(output_path, rb"\A# Written by `exactring init")  # before any trial
     if output_path.resolve().is_relative_to(input_directory.resolve()):
         raise InputError(f"--output {output_path} is inside the {input_kind} {input_directory}")
     check_outside_bundles(output_path.resolve().parent, f"--output {output_path}")

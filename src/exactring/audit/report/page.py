@@ -81,7 +81,7 @@ def write_report(
     """
     if segment_columns and inputs is None:
         raise InputError(f"--by {segment_columns[0]} needs a file of labelled rows")
-    check_output_file(output_path, (".html", ".htm"))
+    check_output_file(output_path, (".html", ".htm"), b"<title>Training report ")
     signers = load_fingerprints(public_key_paths)
     holdout = (
         None

@@ -4,12 +4,12 @@ import ipaddress
 import os
 import secrets
 from collections.abc import Sequence
-from contextlib import suppress
 from datetime import UTC, datetime, timedelta
 from functools import partial
 from pathlib import Path
 
 from cryptography import x509
+from cryptography.exceptions import InvalidSignature, UnsupportedAlgorithm
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
@@ -23,6 +23,7 @@ from exactring.cluster.network.credentials import (
     load_client_context,
 )
 from exactring.datasets.bundle_files import check_outside_bundles
+from exactring.datasets.output_directories import lock_directory
 from exactring.errors import InputError
 from exactring.system.files import create_directory, sync_directory, sync_file
 
@@ -33,7 +34,10 @@ DEFAULT_HOSTS = ("exactring", "localhost", "127.0.0.1", "::1")
 
 
 def create_credentials(output_directory: Path, hosts: Sequence[str] = ()) -> None:
-    """Write new credentials. The authorities' keys are discarded, so they sign nothing else."""
+    """Write new credentials, unless output_directory has intact ones for the same hosts.
+
+    The authorities' keys are discarded, so they sign nothing else.
+    """
     member_files = _generate_files("exactring", [*DEFAULT_HOSTS, *hosts])
     _write_files(output_directory, member_files | _generate_read_only_files())
 
@@ -50,25 +54,68 @@ def _generate_read_only_files() -> dict[str, bytes]:
 
 
 def _write_files(output_directory: Path, contents: dict[str, bytes]) -> None:
+    """A marker shows that the files with the names of contents are those of a killed command."""
     check_outside_bundles(output_directory, f"--output {output_directory}")
-    created_names = []
+    paths = [output_directory / name for name in contents]
+    marker_path = output_directory / f".{paths[0].name}.partial"
     try:
-        for name in contents:
-            if (output_directory / name).exists():
-                raise InputError(f"{output_directory / name} exists; it is never overwritten")
-        create_directory(output_directory)
-        for name, content in contents.items():
-            # The mode is set at creation: a later chmod would not revoke an open descriptor.
-            with open(output_directory / name, "xb", opener=partial(os.open, mode=0o600)) as file:
-                created_names.append(name)
-                file.write(content)
-                sync_file(file)
-        sync_directory(output_directory)
+        if not output_directory.is_dir():
+            create_directory(output_directory)
+        with lock_directory(output_directory.resolve()):
+            if not _has_equivalent_files(output_directory, contents):
+                for path in () if marker_path.exists() else filter(os.path.lexists, paths):
+                    raise InputError(
+                        f"{path} exists, but not with intact credentials for these hosts; it is "
+                        "never overwritten"
+                    )
+                marker_path.touch()
+                sync_directory(output_directory)
+                _replace_files(dict(zip(paths, contents.values(), strict=True)))
+            if marker_path.exists():  # a directory that needs no change may be read-only
+                sync_directory(output_directory)
+                marker_path.unlink()
+                sync_directory(output_directory)
     except OSError as error:
-        for name in created_names:  # they would block a retry
-            with suppress(OSError):
-                (output_directory / name).unlink()
         raise InputError(f"cannot write credentials to {output_directory}: {error}") from error
+
+
+def _replace_files(contents: dict[Path, bytes]) -> None:
+    for path in contents:
+        path.unlink(missing_ok=True)
+    for path, content in contents.items():
+        # The mode is set at creation: a later chmod would not revoke an open descriptor.
+        with open(path, "xb", opener=partial(os.open, mode=0o600)) as file:
+            file.write(content)
+            sync_file(file)
+
+
+def _has_equivalent_files(directory: Path, contents: dict[str, bytes]) -> bool:
+    """Return whether directory has valid certificates like those of contents, with their keys."""
+    for prefix in ("", READ_ONLY_PREFIX) if KEY_FILE in contents else (READ_ONLY_PREFIX,):
+        try:
+            authority, certificate = (
+                x509.load_pem_x509_certificate((directory / (prefix + name)).read_bytes())
+                for name in (AUTHORITY_FILE, CERTIFICATE_FILE)
+            )
+            certificate.verify_directly_issued_by(authority)
+            key_content = (directory / (prefix + KEY_FILE)).read_bytes()
+            key = serialization.load_pem_private_key(key_content, None)
+        except (OSError, ValueError, TypeError, InvalidSignature, UnsupportedAlgorithm):
+            return False
+        expected = x509.load_pem_x509_certificate(contents[prefix + CERTIFICATE_FILE])
+        if (
+            key.public_key() != certificate.public_key()
+            or _list_names(certificate) != _list_names(expected)
+            or certificate.not_valid_after_utc < datetime.now(UTC)
+        ):
+            return False
+    return True
+
+
+def _list_names(certificate: x509.Certificate) -> set[object]:
+    values = (extension.value for extension in certificate.extensions)
+    names = (name for x in values if isinstance(x, x509.SubjectAlternativeName) for name in x)
+    return {certificate.subject, *names}
 
 
 def _generate_files(name: str, hosts: Sequence[str]) -> dict[str, bytes]:
