@@ -53,8 +53,10 @@ def test_mounted_file_changes_only_once_the_output_is_complete(tmp_path, byte_co
 
 def test_interrupted_copy_leaves_no_header(tmp_path, monkeypatch):
     def copy_part(reader, writer):
-        writer.write(reader.read(100))
-        raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+        is_output = os.path.samefile(writer.name, output)
+        writer.write(reader.read(100 if is_output else -1))
+        if is_output:
+            raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
 
     monkeypatch.setattr("shutil.copyfileobj", copy_part)
     (output := tmp_path / "scores.csv").write_text("probability\n0.1\n")

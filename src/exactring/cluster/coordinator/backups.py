@@ -229,6 +229,9 @@ class BackupScheduler:
             if record is None or not (self._leader.published or self._leader.is_done):
                 continue
             content = describe_content(record)
+            if self._problem and self._leader.get_status(False).state == "recovering":
+                # New machines restore an ended job, so its last backup gets its time again.
+                self._final_content, self._final_deadline_s = None, math.inf
             is_final = self._is_final_backup_due()
             is_due = start_s >= due_at_s
             if record.step != seen_step and self._problem is None:

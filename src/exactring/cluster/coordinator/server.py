@@ -211,7 +211,8 @@ async def _wait_for_end(
         if driver is None or stop_signals:
             continue
         if exporter.is_pending and _has_finished(driver):  # beside the last copies and backup
-            await exporter.attempt_export()
+            if driver.leader.get_status(False).machine_count:  # else it could only fail
+                await exporter.attempt_export()
             continue
         if not driver.is_done or candidate.validator.is_pending(driver.leader):
             continue
