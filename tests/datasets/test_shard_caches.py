@@ -82,3 +82,23 @@ def test_refill_continues_after_a_disk_error(exchange, monkeypatch):
     exchange.cache.delete_shards([1])
     monkeypatch.setattr(shard_cache, "sync_file", Mock(side_effect=[OSError("full"), None]))
     assert refill_twice(exchange, monkeypatch) == {0, 1, 2}
+
+
+def test_share_beyond_the_default_disk_limit_stays_in_memory(exchange, tmp_path, monkeypatch):
+    dataset, page_bytes = exchange.cache.dataset, exchange.cache.reader.layout.stored_page_bytes
+    monkeypatch.setattr(shutil, "disk_usage", lambda _: SimpleNamespace(free=4 * page_bytes))
+    monkeypatch.setattr(shard_cache, "read_available_memory_bytes", lambda: 9 * page_bytes)
+    (directory := tmp_path / "small-disk").mkdir()
+    cache = shard_cache.ShardCache(directory, dataset, None)
+    dataset.read_pages.reset_mock()
+    for _ in range(2):
+        cache.set_share([0, 1, 2, 3, 4])
+        pages = [cache.load_pages(np.array([shard]), Mock()).copy() for shard in range(5)]
+    assert (dataset.read_pages.call_count, len([*directory.glob("*.shard")])) == (5, 2)
+    assert cache.list_cached_shards() == {0, 1, 2, 3, 4}
+    assert np.array_equal(cache.read_cached_pages(np.arange(5))[1], np.vstack(pages))
+
+    cache._memory_shards[4][0, 0] ^= 1
+    assert np.array_equal(cache.load_pages(np.array([4]), Mock()), pages[4])
+    cache.set_share([0, 1, 2, 3, 4], process_count=2)
+    assert cache.list_cached_shards() == cache.share == {0, 1, 4}

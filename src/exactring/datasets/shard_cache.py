@@ -27,6 +27,7 @@ from exactring.system.files import (
     write_durably,
 )
 from exactring.system.locks import wait_for_lock
+from exactring.system.resources import read_available_memory_bytes
 
 # A request for pages opens the file of each shard, so the count of shards is bounded.
 MAX_SHARD_COUNT = 2048
@@ -35,6 +36,7 @@ METADATA_NAMES: dict[Literal["index", "manifest"], str] = {
     "index": INDEX_NAME,
     "manifest": MANIFEST_NAME,
 }
+_MEMORY_DIVISOR = 3  # of a host's memory, for the shards that do not fit the disk
 _LOCK_COUNT = 16  # also the most downloads at a time on one machine
 _SHARD_SUFFIX = ".shard"
 _METADATA_LOCK_NAME = "metadata.lock"  # it precedes all other files of a cache
@@ -80,7 +82,8 @@ class ShardCache:
     """Caches shards of dataset in directory. Processes may share directory.
 
     max_bytes limits the shards' total size; None is half of the disk space that is free for them,
-    and a quarter for the sake of second copies.
+    and a quarter for the sake of second copies. With None, the rest of the share stays in this
+    process's memory, since an uncached page costs a request (journal/cold-caches.md).
     """
 
     def __init__(self, directory: Path, dataset: RemoteDataset, max_bytes: int | None) -> None:
@@ -92,20 +95,31 @@ class ShardCache:
         self.request_page_count = max(1, MAX_REQUEST_BYTES // layout.stored_page_bytes)
         shard_bytes = self.shard_page_count * layout.stored_page_bytes
         spare_divisor = 1 if max_bytes is not None else 2
+        self._memory_share, self._memory_shards = frozenset[int](), dict[int, Bytes]()
+        self._max_memory_count = 0
         if max_bytes is None:
-            cached_bytes = len(self.list_cached_shards()) * shard_bytes
+            cached_bytes = len(self._list_shard_files()) * shard_bytes
             max_bytes = (shutil.disk_usage(directory).free + cached_bytes) // 2
+            self._max_memory_count = read_available_memory_bytes() // _MEMORY_DIVISOR // shard_bytes
         self._max_shard_count = max_bytes // shard_bytes
         self._max_count_with_spares = self._max_shard_count // spare_divisor
         self.share: frozenset[int] = frozenset()
         self.spare_share: frozenset[int] = frozenset()  # second copies of other machines' shards
         self._verified_times_ns: dict[int, int] = {}  # the files' change times, by shard
 
-    def set_share(self, shards: list[int], spare_shards: Iterable[int] = ()) -> None:
-        """Cache as many of shards, then of spare_shards, as fit. Others stay if there is room."""
-        cached = self.list_cached_shards()
-        preferred = sorted(shards, key=lambda shard: shard not in cached)
-        self.share = frozenset(preferred[: self._max_shard_count])
+    def set_share(
+        self, shards: list[int], spare_shards: Iterable[int] = (), process_count: int = 1
+    ) -> None:
+        """Cache as many of shards, then of spare_shards, as fit. Others stay if there is room.
+
+        process_count is that of the workers among which this host's memory is divided.
+        """
+        cached = self._list_shard_files()
+        preferred = sorted(shards, key=lambda x: (x not in cached, x in self._memory_shards))
+        disk_share, rest = preferred[: self._max_shard_count], preferred[self._max_shard_count :]
+        self._memory_share = frozenset(rest[::-1][: self._max_memory_count // process_count])
+        self.share = self._memory_share.union(disk_share)
+        self.delete_shards({*self._memory_shards} - self._memory_share)
         if len(self.share) < len(shards):
             _logger.warning(
                 "only %d of this machine's %d dataset shards fit its cache; steps will wait for "
@@ -116,7 +130,7 @@ class ShardCache:
         preferred = sorted(spare_shards, key=lambda shard: shard not in cached)
         spare_count = max(0, self._max_count_with_spares - len(self.share))
         self.spare_share = frozenset(preferred[:spare_count])
-        kept = self.share | (self.spare_share & cached)  # another shard may have no other copy
+        kept = (self.spare_share & cached).union(disk_share)  # another may have no other copy
         self.delete_shards(sorted(cached - kept)[self._max_shard_count - len(kept) :])
 
     def count_free_shards(self) -> int:
@@ -145,11 +159,15 @@ class ShardCache:
         self._verified_times_ns[shard] = changed_at_ns
 
     def list_cached_shards(self) -> set[int]:
+        return self._list_shard_files().union(self._memory_shards)
+
+    def _list_shard_files(self) -> set[int]:
         stems = (path.stem for path in self.directory.glob(f"*{_SHARD_SUFFIX}"))
         return {int(stem) for stem in stems if stem.isdecimal() and int(stem) < self.shard_count}
 
     def delete_shards(self, shards: Iterable[int]) -> None:
         for shard in shards:
+            self._memory_shards.pop(shard, None)
             with suppress(OSError):
                 os.unlink(self._get_path(shard))
 
@@ -183,7 +201,7 @@ class ShardCache:
         for is_downloaded in (False, True):
             if self._read_shard(shard, table) and self.reader.find_bad_page(table) is None:
                 return table.pages
-            if os.path.exists(self._get_path(shard)):
+            if self._has_shard(shard):
                 # Another thread may have finished its download since the read.
                 if self._read_shard(shard, table) and self.reader.find_bad_page(table) is None:
                     return table.pages
@@ -204,7 +222,10 @@ class ShardCache:
         path, lock_path = self._get_path(shard), self.directory / f"{shard % _LOCK_COUNT}.lock"
         self.directory.mkdir(exist_ok=True)
         with wait_for_lock(lock_path):
-            if os.path.exists(path):
+            if self._has_shard(shard):
+                return
+            if shard in self._memory_share:
+                self._memory_shards[shard] = np.vstack([*map(read_pages, self._split_shard(shard))])
                 return
             partial_path = lock_path.with_suffix(".part")
             try:
@@ -217,6 +238,9 @@ class ShardCache:
             finally:
                 partial_path.unlink(missing_ok=True)
 
+    def _has_shard(self, shard: int) -> bool:
+        return shard in self._memory_shards or os.path.exists(self._get_path(shard))
+
     def _split_shard(self, shard: int) -> list[range]:
         """Return the page numbers of shard, in parts of one request."""
         first_page, size = shard * self.shard_page_count, self.request_page_count
@@ -226,6 +250,9 @@ class ShardCache:
         return [pages[start : start + size] for start in range(0, len(pages), size)]
 
     def _read_shard(self, shard: int, table: PageTable) -> bool:
+        if (pages := self._memory_shards.get(shard)) is not None:
+            table.pages[:] = pages[table.page_numbers - shard * self.shard_page_count]
+            return True
         try:
             descriptor = os.open(self._get_path(shard), os.O_RDONLY)
         except OSError:

@@ -96,7 +96,8 @@ class PageExchange:
         self._sources = self.owners.copy()
         self._is_uncached = np.zeros(cache.shard_count, np.bool_)  # as of locate_shards
         spare_shards = np.flatnonzero((self.second_owners == 0) & (self.owners != 0)).tolist()
-        cache.set_share(np.flatnonzero(self.owners == 0).tolist(), spare_shards)
+        process_count = sum(item.host == peers.members[peers.rank].host for item in peers.members)
+        cache.set_share(np.flatnonzero(self.owners == 0).tolist(), spare_shards, process_count)
 
     def fill_rows(self, table: PageTable, rows: Int64Array) -> None:
         """Fill the ascending rows of table with verified pages.
