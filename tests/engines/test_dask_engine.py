@@ -115,3 +115,17 @@ def test_unusable_scheduler_options_are_named(monkeypatch):
     monkeypatch.setattr("exactring.engines.selection.find_spec", lambda _: None)
     with pytest.raises(InputError, match=r"exactring\[dask\]"):
         open_engine(address, None)
+
+
+@pytest.mark.slow
+def test_all_tasks_of_a_paused_worker_are_repeated_by_one_other(tmp_path, monkeypatch):
+    monkeypatch.setattr(dask_engine, "MIN_STRAGGLER_TIMEOUT_S", 0.5)
+    monkeypatch.setattr(dask_engine, "BROADCAST_TIMEOUT_S", 0.5)
+    environment = {"DASK_DISTRIBUTED__SCHEDULER__WORKER_SATURATION": "inf"}  # it gets half of them
+    tasks = [(tmp_path / "marker", signal.SIGSTOP, index) for index in range(12)]
+    with (
+        DaskCluster(tmp_path, 2, environment) as cluster,
+        open_engine(cluster.address, None) as engine,
+    ):
+        assert list(engine.map_tasks(signal_first_worker, tasks)) == list(range(12))
+        assert len(cluster.client.nthreads()) == 2  # Dask itself has not removed it

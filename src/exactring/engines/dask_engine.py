@@ -135,7 +135,7 @@ class DaskEngine(Engine):
                     raise outcome
                 yield dask_worker.unpack_value(*outcome[:2])
         finally:
-            add_task_times(name, start_s, stage.durations_s, stage.copy_count)
+            add_task_times(name, start_s, stage.durations_s, stage.submission_count)
             with suppress(ClusterError), self._translate_errors():
                 stage.cancel_tasks()
                 self._client.set_metadata(keys, None)
@@ -216,18 +216,18 @@ class _Stage:
         self._run_task = functools.partial(run_checked, "run_call")
         self._futures: dict[int, list[Any]] = {}  # of the unfinished tasks
         self._finished: queue.SimpleQueue[tuple[int, _Outcome]] = queue.SimpleQueue()
-        self.copy_count, self._progress_s, self.durations_s = 0, 0.0, list[float]()
+        self.submission_count, self._progress_s, self.durations_s = 0, 0.0, list[float]()
         self.outcomes: dict[int, _Outcome] = {}
 
     def submit_tasks(self, indices: Sequence[int], workers: Sequence[str] | None = None) -> None:
         futures = self._client.map(
             self._run_task,
             [self._calls[index] for index in indices],
-            key=[(self._name, index, self.copy_count) for index in indices],
+            key=[(self._name, index, self.submission_count) for index in indices],
             workers=workers,
             allow_other_workers=workers is not None,
         )
-        self.copy_count, self._progress_s = self.copy_count + 1, time.monotonic()
+        self.submission_count, self._progress_s = self.submission_count + 1, time.monotonic()
         for index, future in zip(indices, futures, strict=True):
             self._futures.setdefault(index, []).append(future)
             self._client.loop.add_callback(self._receive_outcome, index, future)
@@ -248,10 +248,11 @@ class _Stage:
 
     def repeat_stragglers(self) -> None:
         timeout_s = STRAGGLER_FACTOR * statistics.median(self.durations_s or [0])
-        timeout_s = max(MIN_STRAGGLER_TIMEOUT_S, timeout_s) * self.copy_count
-        if self.copy_count < _MAX_COPY_COUNT and time.monotonic() > self._progress_s + timeout_s:
+        timeout_s = max(MIN_STRAGGLER_TIMEOUT_S, timeout_s)
+        max_count = min(_MAX_COPY_COUNT - 1, (time.monotonic() - self._progress_s) / timeout_s)
+        if due := sorted((len(x), i) for i, x in self._futures.items() if len(x) <= max_count):
             idle = [worker for worker, keys in self._client.processing().items() if not keys]
-            if indices := sorted(self._futures)[: len(idle)]:
+            if indices := [index for _, index in due[: len(idle)]]:
                 self.submit_tasks(indices, random.sample(idle, len(indices)))
 
     def cancel_tasks(self) -> None:
