@@ -1,5 +1,6 @@
 """`prepare` with several labels, fractions and hazards."""
 
+import contextlib
 import json
 
 import deltalake
@@ -19,6 +20,8 @@ from exactring.job.arrays import MASKED_TARGET
 from exactring.scoring.target_outputs import compute_predictions
 from tests.support.commands import run_command, run_json_command
 from tests.support.dask_clusters import DaskCluster
+from tests.support.ingest.prepare_resume import interrupt_saves
+from tests.support.ingest.snapshots import create_iceberg_table
 from tests.support.loan_books import (
     HAZARD_OPTIONS,
     TARGET_ARGUMENTS,
@@ -74,13 +77,32 @@ def test_the_hash_depends_only_on_the_rows(preparer, tmp_path, monkeypatch):
     pyarrow.csv.write_csv(BOOK, tmp_path / "book.csv")
     deltalake.write_deltalake(tmp_path / "delta", BOOK)
     comma_text = format_csv(BOOK.to_pydict(), ";").replace(".", ",")
-    for inputs in parts, tmp_path / "book.csv", tmp_path / "delta", preparer.write_file(comma_text):
+    create_iceberg_table(tmp_path / "iceberg", BOOK.schema).append(BOOK)
+    paths = [tmp_path / name for name in ("book.csv", "delta", "iceberg")]
+    for inputs in parts, *paths, preparer.write_file(comma_text):
         assert preparer.prepare_inputs(inputs, **options).dataset_hash == expected.dataset_hash
     with DaskCluster(tmp_path / "dask", 2) as cluster:
         arguments = {"label": PrepareOptions(**options), "scheduler": cluster.address}
         result = api.prepare(parts, tmp_path / "distributed", **arguments)
     assert result.dataset_hash == expected.dataset_hash
     assert result.event_counts == expected.event_counts
+
+
+def test_an_interrupted_command_resumes_with_its_event_counts(tmp_path, monkeypatch):
+    monkeypatch.setattr("exactring.engines.task_runner.MAX_INTERVAL_S", 0)
+    monkeypatch.setattr(stage, "MIN_TASK_CELL_COUNT", 1)
+    paths = [tmp_path / f"{index}.parquet" for index in range(3)]
+    for index, path in enumerate(paths):
+        pq.write_table(BOOK.slice(2000 * index, 2000), path)
+    options, results = PrepareOptions(**TARGET_OPTIONS), []
+    expected = api.prepare(paths, tmp_path / "expected", label=options)
+    interrupt_saves(monkeypatch, 2)
+    for _ in range(30):
+        with contextlib.suppress(KeyboardInterrupt):
+            results.append(api.prepare(paths, tmp_path / "actual", label=options))
+            break
+    assert results[0].resumed_at and results[0].dataset_hash == expected.dataset_hash
+    assert results[0].event_counts == expected.event_counts
 
 
 @pytest.mark.filterwarnings("ignore:Tied event times")
@@ -106,7 +128,7 @@ def test_mean_hazards_give_the_aalen_johansen_estimate_of_lifelines(preparer, ha
 def test_spellings_of_censoring_and_of_events(preparer):
     durations = {"x": [1, 2, 3, 4], "months": [3, 12, 5, 20]}
     spellings = [[1, 0, 1, None], [True, False, True, False], ["yes", "", "Yes", "00"]]
-    spellings += [[1.0, 0.0, 1.0, float("nan")]]
+    spellings += [[1.0, 0.0, 1.0, float("nan")], [*"YNyn"], [*"tftf"]]
     tables = (pa.table(durations | {"status": events}) for events in spellings)
     results = [preparer.prepare_inputs(table, **HAZARDS) for table in tables]
     assert len({result.dataset_hash for result in results}) == 1
@@ -139,6 +161,7 @@ FRACTION = {"label": (), "fraction_labels": ["months"], "ignore": ["status"]}
         ("0.5,\n1.01,", FRACTION, "line 3: column 'months' has '1.01', but a --fraction-label"),
         ("-0.1,\n1,", FRACTION, "line 2: column 'months' has '-0.1', but a --fraction-label"),
         ("0.5,\nhigh,", FRACTION, "line 3: column 'months' has 'high', which is not a number"),
+        ("45%,\n1%,", FRACTION, "suggested options: --percent fraction"),
         (",1\n,0", FRACTION, "column 'months' has no value in any included row from 0 to 1"),
         ("3,1\n-1,0", HAZARDS, "line 3: column 'months' has '-1', but a --duration must not"),
         ("3,1\n,0", HAZARDS, "line 3: column 'months' has no value, but every record needs a"),

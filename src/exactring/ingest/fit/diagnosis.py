@@ -112,7 +112,8 @@ class Diagnosis:
         is_feature = problem.name in self.feature_names
         match problem.cause:
             case "percent":
-                return ["--percent points"]
+                is_target = self.has_target_matrix and not is_feature
+                return ["--percent fraction" if is_target else "--percent points"]
             case "decimal-mark" | "grouping":
                 return [f"--decimal-mark {shlex.quote(f'{spelling}=')}MARK"]
             case "type":

@@ -23,7 +23,7 @@ from exactring.ingest.values.text import encode_texts
 from exactring.job.arrays import MASKED_TARGET, Int32Array
 
 _VALUES_BY_LABEL = np.array([0, TARGET_SCALE, MASKED_TARGET], np.uint16)
-_NO_EVENT = re.compile(r"0+(,0+)?|false|no")
+_NO_EVENT = re.compile(r"0+(,0+)?|false|no?")
 
 
 def parse_targets(
@@ -107,6 +107,9 @@ def parse_events(
 
 
 def _normalize_event(text: str | None) -> str:
-    """Return an empty name for a censored record. A Boolean column has the event 1."""
-    name = normalize_name(text or "")
-    return "" if _NO_EVENT.fullmatch(name) else "1" if name in ("true", "yes") else name
+    """Return an empty name for a censored record. A Boolean column has the event 1.
+
+    PostgreSQL writes Booleans as f and t, whereas F and T are status codes.
+    """
+    name = {"f": "false", "t": "true"}.get(text or "") or normalize_name(text or "")
+    return "" if _NO_EVENT.fullmatch(name) else "1" if name in ("true", "yes", "y") else name
