@@ -65,6 +65,7 @@ The [manual](../README.md#manual) describes the present. [`bugs/`](bugs/) has th
 - [preemptible](preemptible.md): Stable machines keep the votes and one complete save.
 - [repeatable-commands](repeatable-commands.md): What each command does beside its own output, and after a kill.
 - [unattended-coordinator](unattended-coordinator.md): One repeatable command that retires lost voters and exports.
+- [kubernetes](kubernetes.md): A Job for the coordinator, workers that are scaled down, and kernels for six instruction sets.
 - [spare-copies](spare-copies.md): Spare copies on few sets of machines.
 - [spare-save-headroom](spare-save-headroom.md): How little free space a spare save needs.
 - [backups](backups.md): Holders upload shards to a backup outside the cluster.

@@ -78,10 +78,13 @@ class IsolatedNetwork:
             self._run_script(host, *self._set_up(host))
         return self._addresses[host]
 
-    def wrap_command(self, host, command):
+    def get_pid(self, host):
+        """Return the process that keeps the host's namespaces."""
         self.get_address(host)
-        pid = self._holders[host].leader.pid
-        return ["nsenter", "--target", pid, "--net", "--mount", "--wd", *command]
+        return self._holders[host].leader.pid
+
+    def wrap_command(self, host, command):
+        return ["nsenter", "--target", self.get_pid(host), "--net", "--mount", "--wd", *command]
 
     def resolve_path(self, host, path):
         """Return the path under which this process sees the host's path."""
@@ -102,6 +105,14 @@ class IsolatedNetwork:
         yield
         for namespace, device in ends:
             self._run_script(namespace, f"tc qdisc del dev {device} root")
+
+    def limit_sending(self, host, rate):
+        """Delay what host sends above rate, which is in the notation of tc(8). None ends that."""
+        shaper = f"add dev switch root tbf rate {rate} burst 16kb limit 64mb"
+        self._run_script(host, f"tc qdisc {shaper if rate else 'del dev switch root'}")
+
+    def disconnect_host(self, host):
+        self._run_script("hub", f"ip link set dev {host} down")
 
     def remove_filters(self):
         for host in self._holders:

@@ -118,8 +118,8 @@ class _Proxy(ThreadingHTTPServer):
 class S3Server:
     """A context manager. Clients that use self.environment go through the proxy."""
 
-    def __init__(self, directory):
-        self._directory = directory
+    def __init__(self, directory, proxy_host="127.0.0.1"):
+        self._directory, self._proxy_host = directory, proxy_host
         self.reset_faults()
 
     def reset_faults(self):
@@ -170,10 +170,11 @@ class S3Server:
         command += [f"-{name}={port}" for name, port in zip(names, ports, strict=True)]
         with (self._directory / "weed.log").open("ab") as log:
             self._process = subprocess.Popen(command, cwd=self._directory, stdout=log, stderr=log)
-        self._proxy = _Proxy(("127.0.0.1", 0), _ProxyHandler)
+        self._proxy = _Proxy((self._proxy_host, 0), _ProxyHandler)
         self._proxy.s3_server = self
         threading.Thread(target=self._proxy.serve_forever, daemon=True).start()
-        self.environment = build_client_environment(f"http://127.0.0.1:{self._proxy.server_port}")
+        self.proxy_port = self._proxy.server_port
+        self.environment = build_client_environment(f"http://{self._proxy_host}:{self.proxy_port}")
         with pytest.MonkeyPatch.context() as patch:
             self.configure_clients(patch)
             self.client = boto3.Session().client(
