@@ -143,6 +143,8 @@ def store_secret(control_plane, tmp_path, monkeypatch):
     with S3Server(tmp_path / "objects", HUB_ADDRESS) as server:
         server.configure_clients(monkeypatch)
         pyarrow.parquet.write_table(build_loans(20_000, 0), tmp_path / "loans.parquet")
+        pyarrow.parquet.write_table(build_loans(2000, 1), tmp_path / "holdout.parquet")
+        server.write_object("holdout.parquet", (tmp_path / "holdout.parquet").read_bytes())
         options = "--label", "default", "--output", f"s3://{BUCKET}/dataset"
         run_command("prepare", tmp_path / "loans.parquet", *options)
         variables = build_client_environment(f"http://{OBJECT_STORE_HOST}:{server.proxy_port}")
@@ -158,7 +160,7 @@ def test_install_ends_with_a_signed_bundle_through_faults(control_plane, store_s
         "output": f"s3://{BUCKET}/bundle",
         "secrets": {"environment": store_secret},
         "zones": ZONES,
-        "coordinator": {"retireAfterSeconds": 10},
+        "coordinator": {"retireAfterSeconds": 10, "validate": [f"s3://{BUCKET}/holdout.parquet"]},
         "workers": {"threads": 1, "stable": {"count": 3}, "preemptible": {"count": 3}},
     }
     with NodeAgent(control_plane, load_image(tmp_path), tmp_path / "nodes", LINK_RATE) as agent:
@@ -197,6 +199,7 @@ def test_install_ends_with_a_signed_bundle_through_faults(control_plane, store_s
     assert exit_codes[0] == [1] and exit_codes[-3:] == [[1], [], [0]]
     retirements = list_events(tmp_path / "nodes/week-coordinator", "retired")
     assert any("week-stable-2-0" in event["machines"] for event in retirements)
+    assert "best_step" in agent.list_runtimes("coordinator")[-1].container.log_path.read_text()
     workers = agent.list_runtimes("worker")
     assert len(workers) == 12 and all(len(worker.exit_codes) <= 1 for worker in workers)
     assert all(set(worker.exit_codes) <= {0, 6} for worker in workers)
