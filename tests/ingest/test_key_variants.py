@@ -75,7 +75,7 @@ def test_key_beside_the_excluded_spelling_stays_in_later_weeks(preparer):
     table = build_table(["007", *map(str, range(100, 300)), "7"])
     assert list_excluded(preparer, [build_table(["007"]), table], ["7"]) == [203, 405]
     assert "'007'. The excluded spelling occurs beside them" in preparer.result.warnings[0]
-    later = build_table(["007", "07", "8"])
+    later = build_table(["007", "07", "108"])
     for values in (["7"], ()):
         assert list_excluded(preparer, later, values, preprocessing=preparer.output) == [1, 4]
 

@@ -58,6 +58,9 @@ class StoredKeyColumn(Spec, frozen=True, kw_only=True, omit_defaults=True):
     table_hash: Annotated[str, msgspec.Meta(pattern=r"\A[0-9a-f]{64}\Z")] | None = None
     is_converted: bool = False  # from format 3 or lower, so its table also has unfolded keys
     date_order: str | None = None  # of the dates that such a table has as they were written
+    has_unmatched_keys: bool = False  # --allow-unmatched accepted keys that profile lacks
+    # An exclusion may be written like such keys, so each one must match from then on.
+    has_unverified_exclusions: bool = False
     value_sample: bytes = b""  # of the excluded values
     selected_counts: dict[str, Index] = {}  # noqa: RUF012 - the most records, by exclusion
     profile: KeyProfile | None = None

@@ -39,12 +39,11 @@ ORDINARY_WEEKS = {
     "every other key deleted": [KEYS[::2]],
     "window": [range(4200, 4700)],
     "one more digit": [range(4500, 12000)],
-    "new block": [KEYS[8:], range(100_000, 100_300)],
+    "new block": [KEYS, range(100_000, 100_300)],
     "next power of ten": [range(10_000, 10_300)],
     "older records": [range(3000, 4100)],
     "files by last digit": [range(4600 + digit, 5600, 10) for digit in range(10)],
     "new series": [KEYS, [f"N{key}" for key in range(5000, 5200)]],
-    "new series beside a deletion": [[*KEYS[8:], *(f"N{key}" for key in range(5000, 5200))]],
     "single text key": [[*KEYS, "TMP-1"]],
     "exponents of exact doubles": [[f"{key / 1000}E3" for key in range(4200, 4700)]],
 }
@@ -150,6 +149,9 @@ def test_time_does_not_fit_a_column_of_days(preparer):
         prepare_week(preparer, times)
     assert prepare_week(preparer, times, allow_unmatched=["id"]) == [0]
     assert preparer.result.manifest.key_columns[0].type == "instant"
+    with pytest.raises(InputError, match=REFUSAL):
+        prepare_week(preparer, times)
+    assert prepare_week(preparer, times, "2020-03-15", lifted_exclusions=["id"]) == [0]
     assert prepare_week(preparer, [["2020-03-18 10:30", "2020-03-19 10:30"]]) == []
 
 
@@ -179,7 +181,10 @@ def test_converted_exclusion_is_accounted_for_or_refused(preparer, reader_versio
         pairs = [(read_dataset_exclusions(path), path) for path in (parent, preparer.output)]
         assert find_dropped_column(*pairs[0], *pairs[1]) == expected
     prepare_week(preparer, [KEYS[8:]], preprocessing=bundle, allow_unmatched=["id"])
-    assert prepare_week(preparer, [KEYS[9:]]) == []
+    with pytest.raises(InputError, match=REFUSAL):
+        prepare_week(preparer, [KEYS[9:]])
+    prepare_week(preparer, [KEYS[9:]], 4107, lifted_exclusions=["id"])
+    assert prepare_week(preparer, [KEYS[10:]]) == []
 
 
 @pytest.mark.parametrize(("first_row", "erased_count"), [(4, 1), (200, 0)])

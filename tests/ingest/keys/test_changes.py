@@ -79,13 +79,34 @@ CHANGED_WEEKS = {
     "one blanked key": (NUMBERS, [[*delete_excluded_key(NUMBERS), ""]]),
     "tokens": (NUMBERS, [[*map("TK{}".format, SPARSE[:60]), *NUMBERS[60:]]]),
     "renumbered keys": (NUMBERS, [range(50_000_000, 50_000_600)]),
+    "renumbered file": (NUMBERS, [format_keys("MG{}", 1, 201), NUMBERS[200:]]),
+    "renumbered block": (NUMBERS, [range(50_000_001, 50_000_201), NUMBERS[200:]]),
+    "renumbered copy": (NUMBERS, [NUMBERS, format_keys("MG{}", 1, 601)]),
+    "renumbered part of a panel": (NUMBERS, [NUMBERS * 2, format_keys("MG{}", 1, 101)]),
+    "further tokens": (NUMBERS, [NUMBERS, [*map("TK{}".format, SPARSE[:60])]]),
+    "mask that counts from 1": (
+        NUMBERS,
+        [[*delete_excluded_key(NUMBERS), *format_keys("XXX{}", 1, 50)]],
+    ),
+    "one blank key in a panel": (NUMBERS, [[*NUMBERS * 2, ""]]),
+    "one hashed key in a long panel": (NUMBERS[:60] * 12, [[*NUMBERS[:60] * 12, hash_key(1)]]),
+    "one hashed key among stray ones": (
+        [*NUMBERS, *STRAY_KEYS],
+        [[*range(100_200, 100_800), hash_key(1)]],
+    ),
+    "one hashed uuid in a window": ([*UUIDS[:400], "NONE"], [[*UUIDS[200:], hash_key(UUIDS[7])]]),
+    "one truncated padded key": (LOANS, [[*format_keys("LN-{:06}", 200, 800), "LN-00013"]]),
+    "some check digits in a panel": (LOANS, [LOANS * 2, [*map("{}5".format, LOANS[:200])]]),
+    "one address with a prefix": (
+        ADDRESSES[:25],
+        [[*ADDRESSES[:25] * 2, "7" * 22 + ADDRESSES[EXCLUDED_INDEX]]],
+    ),
     "names with a suffix": (NAMES, [[f"{name}1" for name in NAMES]]),
 }
 ORDINARY_WEEKS = {
     "backfill": (NUMBERS, [range(99_700, 100_000), NUMBERS]),
     "only a backfill": (NUMBERS, [range(99_700, 100_000)]),
-    "series from 1": (NUMBERS, [delete_excluded_key(NUMBERS), format_keys("MG{}", 1, 100)]),
-    "series in a window": (NUMBERS, [NUMBERS[200:] + format_keys("MG-{:06}", 1, 100)]),
+    "series from 1": (NUMBERS, [NUMBERS, format_keys("MG{}", 1, 100)]),
     "series with the excluded number": (LOANS, [LOANS, format_keys("AUTO-{:06}", 1, 100)]),
     "series with a deleted number": (
         LOANS,
@@ -101,14 +122,15 @@ ORDINARY_WEEKS = {
     "uuids without hyphens": (UUIDS[:500], [[key.replace("-", "") for key in UUIDS[200:]]]),
     "another stray key": (
         [*NUMBERS, *STRAY_KEYS],
-        [[*NUMBERS[200:], *range(100_600, 100_800), "n.a."]],
+        [[*format_keys("{}", 100_000, 100_800), "n.a."]],
     ),
     "new uuids": (UUIDS[:500], [UUIDS[500:]]),
-    "series beside uuids": (UUIDS, [UUIDS[200:], format_keys("MG{}", 1, 200)]),
+    "series beside uuids": (UUIDS, [UUIDS, format_keys("MG{}", 1, 200)]),
     "one more digit beside a sentinel": (
         [*range(9400, 10_000), 99_999],
         [[*range(9700, 10_300), 99_999]],
     ),
+    "more addresses": (ADDRESSES[:15], [ADDRESSES[10:17]]),
     "more codes": (CODES[:60], [CODES[20:]]),
     "more codes than few": (CODES[:12], [CODES[10:]]),
     "one more digit beside stray keys": (
@@ -144,22 +166,26 @@ def test_replaced_keys_of_an_earlier_layout_cause_a_warning(preparer):
     assert "no earlier key was found" in str(preparer.result.warnings)
 
 
-@pytest.mark.parametrize("export", ["snapshot", "window", "increment"])
-def test_series_that_reuses_an_excluded_number_is_refused_only_once(preparer, export):
-    def list_files(week):
-        start = {"snapshot": 1, "window": 50 * week, "increment": 601}[export]
-        first_number = 1 + 60 * (week - 1) * (export == "increment")
-        return [[*range(start, 601), *format_keys("MG{}", first_number, 60 * week + 1)]]
+def test_accepted_new_shape_causes_a_warning(preparer):
+    prepare_week(preparer, [NUMBERS], NUMBERS[EXCLUDED_INDEX])
+    assert prepare_week(preparer, [[*NUMBERS, "TMP-1"]]) == [EXCLUDED_INDEX]
+    assert "no earlier key was found among the keys like 'TMP-1'" in str(preparer.result.warnings)
 
-    prepare_week(preparer, [range(1, 601)], 7, 107)
-    with pytest.raises(InputError, match="'MG7'"):
-        prepare_week(preparer, list_files(1))
-    for week in range(1, 5):
-        expected = [index for index, key in enumerate(*list_files(week)) if key in (7, 107)]
-        allowed = ["id"] * (week == 1)
-        assert prepare_week(preparer, list_files(week), allow_unmatched=allowed) == expected
-    with pytest.raises(InputError, match=REFUSAL):
-        prepare_week(preparer, [format_keys("LN{}", 1, 601)])
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="ordinary weeks are equal")
+@pytest.mark.parametrize(
+    ("keys", "later_keys"),
+    [
+        (NUMBERS, [*NUMBERS, *format_keys("MG{}", 1, 101)]),
+        (ADDRESSES[:15], [*ADDRESSES[10:15], ADDRESSES[16]]),
+    ],
+    ids=["renumbered duplicates of some records", "replaced key of a new length"],
+)
+def test_changed_keys_that_equal_an_ordinary_week_are_refused(preparer, keys, later_keys):
+    prepare_week(preparer, [keys], keys[EXCLUDED_INDEX])
+    with pytest.raises(InputError):
+        prepare_week(preparer, [later_keys])
+        assert "no earlier key was found" in str(preparer.result.warnings)
 
 
 @pytest.mark.parametrize("reader_version", [3, 4])

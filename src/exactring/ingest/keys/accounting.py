@@ -199,22 +199,36 @@ class _ColumnAccount:
         # Without a profile, the files in which carried values match show what the keys were like.
         matched = merge_columns([item for item in self._files if item.carried_rows] or self._files)
         profile = stored.profile or extend_profile(KeyProfile(), matched, True)
-        comparison = KeyComparison(column, profile, self._files, total, is_unaccounted)
-        change = comparison.find_inexact_keys(column.name in self._plan.feature_kinds)
+        is_feature = column.name in self._plan.feature_kinds
+        is_key = not is_feature or column.name in map(normalize_name, self._options.keys)
+        comparison = KeyComparison(column, profile, self._files, total, is_unaccounted, is_key)
+        change = comparison.find_inexact_keys(is_feature)
         if has_carried or (has_new_misses and stored.profile):
             change = change or comparison.find_change()
-        if stored.is_converted and not stored.value_sample:
+        if is_first_conversion := stored.is_converted and not stored.value_sample:
             change = change or self._check_converted_keys(comparison, has_losses)
+        is_unverified = stored.has_unverified_exclusions or (
+            stored.has_unmatched_keys and self._has_job_exclusions()
+        )
+        if is_unverified and has_losses:
+            description = (
+                "that cannot be compared with the exclusions of an --allow-unmatched dataset"
+            )
+            change = change or Change(description, total.list_shape_examples())
         if change:
             self._report_change(change)
+            has_new_ranges = column.ranges != column.carried_ranges
+            is_unverified |= bool(
+                is_first_conversion or has_new_ranges or total.examples.get("given")
+            )
         elif has_carried and stored.profile and column.kind != "date":
-            self._report_new_files(comparison)
+            self._report_new_keys(comparison)
         self.is_snapshot = comparison.is_full_snapshot() if stored.profile else None
         self.has_new_misses = has_new_misses or self._has_job_misses()
         counts = dict(Counter(total.selected_counts) | Counter(stored.selected_counts))
         counts, new_profile = {x: counts.get(x, 0) for x in total.selected_counts}, stored.profile
         # After changed keys, the next dataset is checked as this one was.
-        if total.counts.get("present") and (not change or change.may_be_new_series):
+        if total.counts.get("present") and not change:
             is_replaced = not has_carried and comparison.has_new_shapes()
             earlier = KeyProfile() if is_replaced else stored.profile or KeyProfile()
             new_profile = extend_profile(earlier, total, comparison.lost_share <= 0.5)
@@ -226,6 +240,8 @@ class _ColumnAccount:
             type=stored.type or self._infer_type(),
             has_offsets=bool(total.counts.get("offset")),
             has_large_float32=bool(total.counts.get("float32")),
+            has_unmatched_keys=bool(change),
+            has_unverified_exclusions=is_unverified,
             value_sample=thin_sample(
                 decode_rows(stored.value_sample + column.given_sample + total.selected_sample)
             ).tobytes(),
@@ -244,10 +260,8 @@ class _ColumnAccount:
             is_doubtful = has_losses and (has_new_forms or self.has_dates or not is_proved)
         if not is_doubtful:
             return None
-        examples = [item.example for item in total.shapes.values()]
         description = "that cannot be compared with the excluded ones of an earlier release"
-        is_learned = not self.column.stored.profile or comparison.has_earlier_keys(total)
-        return Change(description, examples, may_be_new_series=is_learned)
+        return Change(description, total.list_shape_examples())
 
     def _infer_type(self) -> KeyType | None:
         column, counts = self.column, self._total.counts
@@ -295,6 +309,11 @@ class _ColumnAccount:
         table, starts = self.column.carried.load_rows(), self._total.list_rows("carried")
         stops = find_rows(table, table[starts] + np.uint64(1))[0]  # values may share a form
         return int((stops - starts).sum())
+
+    def _has_job_exclusions(self) -> bool:
+        """A range has no stored count if only the job of the last dataset had it."""
+        names = {*map(describe_range, self.column.carried_ranges)}
+        return bool(self._summary.job_rows or names - self.column.stored.selected_counts.keys())
 
     def _has_job_misses(self) -> bool:
         rows = self._summary.job_rows.load_rows()
@@ -350,15 +369,20 @@ class _ColumnAccount:
         if not self._is_allowed:
             raise InputError(
                 f"{message}. Export the keys as before, or pass --lift-exclusion {name} with all "
-                f"exclusions in the new form. If no key has changed, pass --allow-unmatched {name}"
+                "its exclusions, written as this input has its keys. To accept this one dataset "
+                f"as it is, pass --allow-unmatched {name}"
             )
-        self._warn(f"{message}; --allow-unmatched accepts that for this dataset")
+        self._warn(f"{message}; --allow-unmatched accepts that for this dataset only")
 
-    def _report_new_files(self, comparison: KeyComparison) -> None:
+    def _report_new_keys(self, comparison: KeyComparison) -> None:
         pairs = zip(self._plan.sources, self._files, strict=True)
-        if names := [source.name for source, item in pairs if comparison.has_only_new_keys(item)]:
+        names = [source.name for source, item in pairs if comparison.has_only_new_keys(item)]
+        locations = [f"in {format_examples(names)}"] if names else []
+        if keys := comparison.list_new_keys():
+            locations.append(f"among the keys like {format_examples(keys)}, whose shape is new")
+        if locations:
             self._warn(
-                f"column {self.column.name!r}: no earlier key was found in "
-                f"{format_examples(names)}. Those records count as new; if they are earlier ones "
+                f"column {self.column.name!r}: no earlier key was found "
+                f"{', or '.join(locations)}. Those records count as new; if they are earlier ones "
                 "with replaced keys, no exclusion applies to them"
             )

@@ -24,7 +24,6 @@ from exactring.ingest.keys.shapes import (
     OPAQUE_PATTERNS,
     SAMPLE_SIZE,
     decode_shape,
-    estimate_key_count,
     thin_sample,
 )
 
@@ -35,6 +34,7 @@ _MAX_STRAY_SHARE = 0.01  # the same, where they do not
 _MIN_SIGNIFICANT_COUNT = 5  # of keys
 _MAX_SNAPSHOT_LOSS = 0.1  # the share of the earlier keys that a full snapshot may lack
 _MAX_CHANCE = 0.002  # that all keys of a file are round
+_DAY_DIGIT_COUNT = 8
 _NEW_SHAPE = "of a shape that no earlier dataset had"
 
 
@@ -42,7 +42,6 @@ class Change(NamedTuple):
     description: str  # of the keys
     examples: Sequence[str]
     file_index: int | None = None
-    may_be_new_series: bool = False  # if so, --allow-unmatched adds the keys to the profile
 
 
 def extend_profile(profile: KeyProfile, total: ColumnEvidence, is_snapshot: bool) -> KeyProfile:
@@ -65,6 +64,7 @@ class KeyComparison:
     """Compares the keys of each file, and their total, with profile.
 
     is_unaccounted says that an exclusion selects fewer records than before, or a value none.
+    is_key says that the column identifies records or borrowers, and is not only a feature.
     """
 
     def __init__(
@@ -74,9 +74,10 @@ class KeyComparison:
         files: Sequence[ColumnEvidence],
         total: ColumnEvidence,
         is_unaccounted: bool,
+        is_key: bool,
     ) -> None:
         self._column, self._profile, self._files, self._total = column, profile, files, total
-        self._is_unaccounted = is_unaccounted
+        self._is_unaccounted, self._is_key = is_unaccounted, is_key
         self._patterns = {item.pattern for item in profile.shapes}
         self._counters = {
             pattern: CounterComparison(pattern, profile.shapes, total.shapes)
@@ -100,6 +101,10 @@ class KeyComparison:
         self._is_regular = _has_regular_patterns(profile)
         counters = self._counters if self._is_regular and has_few_affixes(profile) else {}
         self._layouts = layouts = LayoutComparison(profile, total, counters, current)
+        missed = Counter(column.stored.selected_counts) - Counter(total.selected_counts)
+        self._missed_row_count = max(missed.total(), 1) * is_unaccounted
+        # If keys repeat, no count shows that an excluded borrower has no further record.
+        self._is_accounted = not (is_unaccounted or (is_key and layouts.has_repeated_keys))
         self._compares_layouts = layouts.is_applicable and not (
             column.kind == "date" or self._are_categories(layouts.new_key_count)
         )
@@ -147,17 +152,29 @@ class KeyComparison:
     def find_change(self) -> Change | None:
         if keys := self._total.examples.get("returned"):
             return Change("that are other spellings of excluded ones", keys)
-        if self._column.kind == "number" and any("." in pattern for pattern in self._patterns):
-            return None  # amounts have no shape, and their canonical form is exact
-        if change := self._find_rounding() or self._find_truncation():
-            return change
-        change = (
-            self._find_contained_value()
+        if keys := self._total.examples.get("extended"):
+            return Change("that contain an excluded key", keys)
+        if self._has_new_times():
+            return Change(
+                "that have a time, unlike earlier ones", self._total.list_shape_examples()
+            )
+        if self._has_amounts():
+            return None
+        return (
+            self._find_rounding()
+            or self._find_truncation()
+            or self._find_contained_value()
             or self._find_respelled_sample()
             or next(self._list_shape_changes(), None)
             or self._find_unexplained_layout()
         )
-        return change and change._replace(may_be_new_series=self._may_have_new_series())
+
+    def list_new_keys(self) -> list[str]:
+        """Return examples of the identifiers with a new shape that find_change has accepted."""
+        if not (self._is_key and self._has_identifiers) or self._has_amounts():
+            return []
+        keys = [item.example for item in self._list_compared_shapes(self._total).values()]
+        return keys + self._layouts.list_new_keys(self._missed_row_count)
 
     def find_inexact_keys(self, is_feature: bool) -> Change | None:
         """One in ten exact integers ends in 0, and so has fewer digits as a float too."""
@@ -179,18 +196,21 @@ class KeyComparison:
                 return Change(description, item.examples["inexact"], index)
         return None
 
-    def _may_have_new_series(self) -> bool:
-        """Otherwise the input is as large as a snapshot, and all its keys have changed."""
-        row_count = self._total.counts.get("present", 0)
-        is_increment = 2 * row_count <= estimate_key_count(self._profile.current_sample)
-        is_renamed = 2 * len(self._lost & self._total.renamed_indices) > len(self._current)
-        return not is_renamed and (is_increment or self._layouts.has_usual_keys)
+    def _has_new_times(self) -> bool:
+        """Only --allow-unmatched lets a time into a column of days."""
+        if self._column.kind != "date" or not self._column.stored.profile:
+            return False
+        has_days = all(item.size <= _DAY_DIGIT_COUNT for item in self._profile.text_shapes)
+        return has_days and bool(self._total.counts.get("time"))
+
+    def _has_amounts(self) -> bool:
+        """They have no shape, and their canonical form is exact."""
+        return self._column.kind == "number" and any("." in item for item in self._patterns)
 
     def _find_unexplained_layout(self) -> Change | None:
         if not self._compares_layouts:
             return None
-        missed = Counter(self._column.stored.selected_counts) - Counter(self._total.selected_counts)
-        keys = self._layouts.list_unexplained_keys(max(missed.total(), 1) * self._is_unaccounted)
+        keys = self._layouts.list_unexplained_keys(self._missed_row_count, self._is_accounted)
         return Change(_NEW_SHAPE, keys) if keys else None
 
     def _has_fewer_records(self, evidence: ColumnEvidence) -> bool:
@@ -285,17 +305,20 @@ class KeyComparison:
 
     def _list_shape_changes(self) -> Iterator[Change]:
         for index, evidence in enumerate(self._files):
-            shapes = self._list_new_shapes(evidence)
-            if not self._compares_shapes:  # a missing key has the shape 0, and no layout
-                shapes = {code: item for code, item in shapes.items() if code == 0}
+            shapes = self._list_compared_shapes(evidence)
             if shapes and self._are_changed(evidence, shapes):
                 yield Change(_NEW_SHAPE, [item.example for item in shapes.values()], index)
+
+    def _list_compared_shapes(self, evidence: ColumnEvidence) -> dict[int, ShapeEvidence]:
+        """Return the new shapes that no layout covers. A missing key has the shape 0."""
+        shapes = self._list_new_shapes(evidence)
+        return {code: item for code, item in shapes.items() if self._compares_shapes or code == 0}
 
     def _are_categories(self, new_key_count: int) -> bool:
         """Return whether new_key_count keys of a new shape may be further categories."""
         has_few_keys = self._key_count < min(SAMPLE_SIZE, self._profile.max_row_count / 5)
         return not self._has_identifiers or (
-            has_few_keys and new_key_count < _MIN_SIGNIFICANT_COUNT
+            has_few_keys and not self._is_key and new_key_count < _MIN_SIGNIFICANT_COUNT
         )
 
     def _are_changed(self, evidence: ColumnEvidence, shapes: dict[int, ShapeEvidence]) -> bool:
@@ -312,13 +335,15 @@ class KeyComparison:
         patterns = {decode_shape(code)[0] for code in shapes} - {""}  # a missing key has none
         size_counts = [sum(item.pattern == pattern for item in earlier) for pattern in patterns]
         is_frequent = row_count >= _MIN_IDENTIFIER_COUNT and share > _MAX_STRAY_SHARE
+        if 0 in shapes and (not self._is_accounted or (self._is_key and is_frequent)):
+            return True
         if self._is_regular or sum(item.size > 0 for item in earlier) == 1:
-            is_lost = self._is_unaccounted or not self.has_earlier_keys(evidence)
+            is_lost = not (self._is_accounted and self.has_earlier_keys(evidence))
             if not patterns:
-                return self._is_unaccounted or (is_lost and share > _MAX_CHANCE_SHARE)
+                return is_lost and share > _MAX_CHANCE_SHARE
             if share > _MAX_CHANCE_SHARE:
                 return is_lost or row_count >= _MIN_SIGNIFICANT_COUNT
-            return is_frequent or (self._is_unaccounted and min(size_counts) < 2)
+            return is_frequent or (not self._is_accounted and min(size_counts) < 2)
         # Two in n new keys are longer or shorter than each of n earlier ones.
         max_share = max(_MAX_CHANCE_SHARE, 8 / max(self._key_count, 10))
         is_unusual = row_count >= _MIN_SIGNIFICANT_COUNT and share > max_share

@@ -25,8 +25,9 @@ _Value = TypeVar("_Value")
 CountName = Literal[
     "present", "text", "padded", "date", "time", "offset", "round", "float", "inexact", "float32"
 ]
-# Selected variants; included keys that have the digits of a known one, are excluded, or as above.
-ExampleName = Literal["variant", "resembling", "returned", "round", "inexact"]
+# Selected variants, and keys of a new form that only a given value selects. Included keys that have
+# the digits of a known one, are excluded, are an excluded one with an affix, or are as above.
+ExampleName = Literal["variant", "given", "resembling", "returned", "extended", "round", "inexact"]
 
 
 class ShapeEvidence(NamedTuple):
@@ -105,6 +106,9 @@ class ColumnEvidence(msgspec.Struct, kw_only=True):
     resembled_indices: frozenset[int] = frozenset()
     renamed_indices: frozenset[int] = frozenset()
     containing_keys: tuple[ContainingKey, ...] = ()
+
+    def list_shape_examples(self) -> list[str]:
+        return [item.example for item in self.shapes.values()]
 
     def list_rows(self, table: Literal["carried", "given"]) -> Int64Array:
         parts = self.carried_rows if table == "carried" else self.given_rows

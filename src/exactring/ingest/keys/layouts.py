@@ -1,11 +1,13 @@
 """Keys in a layout that the column never had are refused, unless something explains them.
 
-No rule here names a change, so none misses an unlisted one (journal/unexplained-key-layouts.md).
+The explanations are variants of earlier keys, a counter, and chance. A new series is none: it
+passes only if no exclusion can have a record in it (journal/unexplained-key-layouts.md).
 """
 
 import functools
 import math
 import re
+import string
 from collections import defaultdict
 from collections.abc import Iterable, Mapping
 
@@ -22,7 +24,7 @@ from exactring.ingest.keys.shapes import (
 _MAX_FRAME_COUNT = 3  # that all keys but the stray ones have, unless they are free text
 _MAX_STRAY_SHARE = 0.01  # of the rows
 _MIN_FREQUENT_ROW_COUNT = 5
-_MIN_STRAY_LAYOUT_COUNT = 3  # fewer may be sentinels, of which no further ones are expected
+_MAX_UNIQUE_ROWS_PER_KEY = 1.15  # 1, plus five standard errors of estimate_key_count
 _MIN_COPIED_SHARE = 0.75  # of the earlier keys, that a further month of a panel repeats
 
 
@@ -43,7 +45,7 @@ class LayoutComparison:
         self._profile, self._current = profile, current_indices
         level = _select_level(profile, bool(counters))
         self.is_applicable, self.has_lengths = level is not None, level in (0, 1)
-        self._counters = counters if level == 0 else {}
+        self._level, self._counters = level, counters if level == 0 else {}
         self._earlier = dict(profile.layouts[level or 0])
         layouts = total.layouts[level or 0]
         self._is_complete = len(layouts) <= MAX_LAYOUT_COUNT
@@ -51,50 +53,61 @@ class LayoutComparison:
         self._new = [item for code, item in layouts.items() if not self._is_usual(code, item)]
         self.new_key_count = sum(item.key_count for item in self._new)
         row_count = total.counts.get("present", 0)
-        self.has_usual_keys = _count_rows(self._usual) > _MAX_STRAY_SHARE * row_count
+        self._has_usual_keys = _count_rows(self._usual) > _MAX_STRAY_SHARE * row_count
         self._usual_indices = frozenset[int]().union(*(x.found_indices for x in self._usual))
         self._key_count = estimate_key_count(profile.current_sample)
         self._rows_per_key = max(row_count / estimate_key_count(total.sample), 1)
         self._earlier_rows_per_key = max(profile.max_row_count / self._key_count, 1)
         self._rows_per_entry = profile.max_row_count / max(len(current_indices), 1)
         self._lost_count = len(current_indices - total.found_indices)
+        rows_per_key = max(self._rows_per_key, self._earlier_rows_per_key)
+        self.has_repeated_keys = rows_per_key > _MAX_UNIQUE_ROWS_PER_KEY
 
-    def list_unexplained_keys(self, missed_row_count: int) -> list[str]:
-        """Return examples. missed_row_count is that of the records which the exclusions lost."""
-        groups = self._group_new_layouts()
+    def list_new_keys(self, missed_row_count: int) -> list[str]:
+        """Return examples of the layouts that are neither variants nor part of a counter."""
+        return [item.example for item in self._list_new_groups(missed_row_count)]
+
+    def list_unexplained_keys(self, missed_row_count: int, is_accounted: bool) -> list[str]:
+        """Return examples. missed_row_count is that of the records which the exclusions lost.
+
+        is_accounted says that each excluded record was found, so a changed key can only be a copy.
+        """
+        groups = self._list_new_groups(missed_row_count)
         if self._is_complete:
-            groups = [item for item in groups if not self._is_explained(item, missed_row_count)]
-            if not (missed_row_count and self._may_replace(_count_rows(groups), missed_row_count)):
-                groups = self._list_possible_copies(groups)
+            groups = [item for item in groups if not self._is_rare(item)]
+            groups = self._list_possible_copies(groups) if is_accounted else groups
         return [item.example for item in groups]
 
     def _is_usual(self, code: int, item: LayoutEvidence) -> bool:
         """One sentinel does not make its layout that of many keys."""
         return self._earlier.get(code, 0) > (item.row_count > 4 * _MIN_FREQUENT_ROW_COUNT)
 
-    def _group_new_layouts(self) -> list[LayoutEvidence]:
-        """MG9 and MG10 are one series."""
+    def _list_new_groups(self, missed_row_count: int) -> list[LayoutEvidence]:
+        """MG9 and MG10 are one group."""
         groups = defaultdict[str, list[LayoutEvidence]](list)
         for item in self._new:
             groups[re.sub("[0-9]+", "9", re.sub("[A-Za-z]", "A", item.example))].append(item)
-        return [functools.reduce(LayoutEvidence.merge_with, items) for items in groups.values()]
+        merged = (functools.reduce(LayoutEvidence.merge_with, items) for items in groups.values())
+        return [
+            x
+            for x in merged
+            if not (self._is_complete and self._is_known_group(x, missed_row_count))
+        ]
 
-    def _is_explained(self, item: LayoutEvidence, missed_row_count: int) -> bool:
-        counter = self._counters.get(decode_shape(item.shape)[0]) if item.has_known_affix else None
+    def _find_counter(self, item: LayoutEvidence) -> CounterComparison | None:
+        return self._counters.get(decode_shape(item.shape)[0]) if item.has_known_affix else None
+
+    def _is_known_group(self, item: LayoutEvidence, missed_row_count: int) -> bool:
+        """Return whether the keys are variants of earlier ones, or belong to an earlier counter."""
+        counter = self._find_counter(item)
         if self._is_respelled(item, counter, missed_row_count):
-            return True
-        if self.has_usual_keys and self._is_new_series(item, counter):
             return True
         if counter is not None and item.max_number >= 0 and counter.is_shorter(item.max_number):
             # Older records do not arrive while others leave.
             is_lost = _MAX_STRAY_SHARE * len(self._current) < self._lost_count < len(self._current)
             is_block = item.max_number > item.min_number and not is_lost
-            if counter.continues_downward() and (is_block or not missed_row_count):
-                return True
-        elif counter is not None and self._continues_counter(item, counter):
-            return True
-        is_random = counter.has_random_sizes() if counter else not self._counters
-        return self._is_rare(item, is_random and len(self._earlier) > 1)
+            return counter.continues_downward() and (is_block or not missed_row_count)
+        return counter is not None and self._continues_counter(item, counter)
 
     def _is_respelled(
         self, item: LayoutEvidence, counter: CounterComparison | None, missed_row_count: int
@@ -105,7 +118,10 @@ class LayoutComparison:
             if len(found) > 1:
                 return True
         elif self._may_replace(item.row_count, missed_row_count):
-            found = found - self._usual_indices if self._is_as_dense(item, counter) else frozenset()
+            is_block = item.min_number < item.max_number and self._is_as_dense(item, counter)
+            found = found - self._usual_indices if is_block else frozenset()
+        elif not self._is_as_dense(item, counter):
+            row_count *= 3  # some keys with a suffix are earlier ones by chance, but not most
         return 4 * len(found) * self._rows_per_entry > row_count
 
     def _compute_mean_gap(self, item: LayoutEvidence) -> float:
@@ -132,25 +148,11 @@ class LayoutComparison:
             and self._compute_mean_gap(item) <= MAX_CONTINUED_GAP
         )
 
-    def _starts_counter(self, item: LayoutEvidence) -> bool:
-        """A new series counts from 1, or from a round number."""
-        return self._is_consecutive(item) and item.min_number > 0 and item.min_number % 100 <= 1
-
-    def _is_new_series(self, item: LayoutEvidence, counter: CounterComparison | None) -> bool:
-        """Hashes and tokens spread over all the numbers of their size, and a counter does not."""
-        if counter is not None:
-            may_be_truncated = item.found_indices or counter.is_shorter(item.max_number)
-            return self._starts_counter(item) and not may_be_truncated
-        is_narrow = 0 < 2 * (item.max_number - item.min_number) < item.min_number
-        is_narrow &= item.min_number >= 10**4  # masks keep up to four digits
-        is_narrow &= item.row_count >= _MIN_FREQUENT_ROW_COUNT * self._earlier_rows_per_key
-        return self._starts_counter(item) or (is_narrow and decode_shape(item.shape)[0] == "A9")
-
     def _continues_counter(self, item: LayoutEvidence, counter: CounterComparison) -> bool:
         item = item._replace(max_number=counter.clip_sentinel(item.max_number))
         if self._is_as_dense(item, counter) and counter.is_extended_by(item):
             return True
-        if self._starts_counter(item) and item.min_number - 10**counter.max_size in (0, 1):
+        if self._is_consecutive(item) and item.min_number - 10**counter.max_size in (0, 1):
             return True
         # counter mixes all series of one pattern, so compare with each one of this input too.
         if self._lost_count > 0.9 * len(self._current) and not self._is_consecutive(item):
@@ -164,14 +166,27 @@ class LayoutComparison:
                 return True
         return False
 
-    def _is_rare(self, item: LayoutEvidence, is_random: bool) -> bool:
+    def _has_random_layout(self, item: LayoutEvidence) -> bool:
+        """Return whether the column's layouts vary by chance, in the way that item differs."""
+        counts = self._earlier.values()
+        min_count = 0 if self._level == 2 else _MAX_STRAY_SHARE * sum(counts)
+        if sum(count > min_count for count in counts) < 2:
+            return False
+        if self._counters:
+            counter = self._find_counter(item)
+            return counter is not None and counter.has_random_sizes()
+        min_count = max(_MAX_STRAY_SHARE * _count_rows(self._usual), 1)
+        examples = (other.example for other in self._usual if other.row_count > min_count)
+        return {*string.punctuation, " "}.intersection(*examples) <= {*item.example}  # like an @
+
+    def _is_rare(self, item: LayoutEvidence) -> bool:
         """A new key has a new layout about as often as an earlier key had a unique one."""
+        if not self._has_random_layout(item):
+            return False
         rows_per_key = self._earlier_rows_per_key
         unique_count = sum(count < 2 * rows_per_key for count in self._earlier.values())
-        if not is_random and unique_count < _MIN_STRAY_LAYOUT_COUNT:
-            return False
         repeated_row_count = len(self._usual_indices & self._current) * self._rows_per_entry
-        new_row_count = max(_count_rows(self._usual) - repeated_row_count, 0)
+        new_row_count = max(_count_rows(self._usual) - repeated_row_count, 0) + item.row_count
         mean = (unique_count + 1) / estimate_key_count(self._profile.sample) * new_row_count
         return bool(item.row_count <= mean + 5 * (mean * rows_per_key) ** 0.5)
 
@@ -185,7 +200,7 @@ class LayoutComparison:
         """Return those that may be a changed month of a panel, which leaves no key missing."""
         copied_count = _MIN_COPIED_SHARE * self._key_count
         if _count_rows(groups) >= (
-            copied_count if self.has_usual_keys else _MIN_FREQUENT_ROW_COUNT
+            copied_count if self._has_usual_keys else _MIN_FREQUENT_ROW_COUNT
         ):
             return groups
         groups = [item for item in groups if not self._is_series(item)]
@@ -193,9 +208,10 @@ class LayoutComparison:
         return groups if _count_rows(groups) >= min_count else []
 
     def _is_series(self, item: LayoutEvidence) -> bool:
+        """Hashes and tokens spread over all the numbers of their size, and a counter does not."""
         has_new_prefix = not item.has_known_affix and decode_shape(item.shape)[0] == "A9"
         is_new_block = self._is_consecutive(item) and not item.found_indices
-        return is_new_block or (bool(self._counters) and has_new_prefix)
+        return is_new_block or (has_new_prefix and 0 < item.max_number < 2 * item.min_number)
 
 
 def _select_level(profile: KeyProfile, has_counters: bool) -> int | None:

@@ -22,8 +22,9 @@ from exactring.ingest.keys.evidence import (
 )
 from exactring.ingest.keys.forms import ISO_DATE
 from exactring.ingest.keys.given import MAX_EXAMPLE_COUNT
-from exactring.ingest.keys.matching import ColumnPlan
+from exactring.ingest.keys.matching import VALUES, ColumnPlan, KeyMatches
 from exactring.ingest.keys.shapes import (
+    SAMPLE_SIZE,
     KeyDescriptions,
     decode_shape,
     describe_forms,
@@ -68,9 +69,9 @@ def list_examples(keys: ColumnKeys, is_example: Mask) -> tuple[str, ...]:
 
 
 def profile_keys(
-    column: ColumnPlan, keys: ColumnKeys, row_counts: Int64Array, has_value: Mask | None
+    column: ColumnPlan, keys: ColumnKeys, row_counts: Int64Array, matches: KeyMatches | None
 ) -> ColumnEvidence:
-    """row_counts has the included rows of each key, and has_value whether a value selects it."""
+    """row_counts has the included rows of each key."""
     described, is_included = describe_keys(keys), (row_counts > 0) & keys.is_present
     is_integer = convert_to_mask(pc.ascii_is_decimal(keys.keys))
     if pc.starts_with(keys.keys, "-").true_count:
@@ -108,6 +109,18 @@ def profile_keys(
         affixes=tuple(affixes[: MAX_AFFIX_COUNT + 1].tolist()),
         sample=thin_sample(described.entries[is_included]).tobytes(),
     )
+    has_value = matches.selected.get(VALUES) if matches else None
+    if column.stored.profile and matches and has_value is not None:
+        has_few = has_few_affixes(profile)
+        is_new = ~np.isin(layouts[1], [code for code, _ in profile.layouts[1]])
+        is_given = has_value & ~matches.has_carried_value
+        evidence.examples["given"] = list_examples(
+            keys, is_given & (is_new | (~has_known_affix & has_few))
+        )
+        if not has_few:
+            is_checked = is_included & is_new & _match_new_text(profile, text_shapes, layouts[2])
+            is_extended = _match_extended_values(column, described.forms, is_checked)
+            evidence.examples["extended"] = list_examples(keys, is_extended)
     if column.stored.is_converted and has_value is not None:  # its table lacks some forms
         evidence.selected_sample = thin_sample(described.entries[has_value]).tobytes()
         was_selected = find_rows(decode_rows(column.stored.value_sample), described.entries)[1]
@@ -127,6 +140,29 @@ def profile_keys(
                 column, keys, described, is_included, is_resembling, ~has_known_affix
             )
     return evidence
+
+
+def _match_new_text(profile: KeyProfile, text_shapes: Int64Array, alphabets: Int64Array) -> Mask:
+    """Return which keys are longer than all earlier ones, or have other kinds of characters."""
+    max_size = max((item.size for item in profile.text_shapes), default=0)
+    is_known = np.isin(alphabets, [code for code, _ in profile.layouts[2]])
+    return np.asarray((text_shapes >> 32 > max_size) | ~is_known)
+
+
+def _match_extended_values(column: ColumnPlan, forms: pa.Array, is_checked: Mask) -> Mask:
+    """Return which of forms are an excluded value with a prefix or a suffix.
+
+    Chance explains only a few keys of a new shape, so the first ones of a chunk suffice.
+    """
+    values = _unite_samples(column.stored.value_sample, column.given_sample)
+    indices, is_match = np.flatnonzero(is_checked)[:SAMPLE_SIZE], np.zeros(len(forms), np.bool_)
+    forms = forms.take(indices)
+    lengths = convert_to_numpy(pc.utf8_length(forms))
+    for count in range(1, min(_MAX_PREFIX_LENGTH, lengths.max(initial=0))):
+        for bounds in (count,), (0, -count):
+            entries = describe_forms(pc.utf8_slice_codeunits(forms, *bounds)).entries
+            is_match[indices] |= find_rows(values, entries)[1] & (lengths > count)
+    return is_match
 
 
 def _match_other_dates(keys: ColumnKeys) -> Mask:

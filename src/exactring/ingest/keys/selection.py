@@ -11,7 +11,7 @@ from exactring.datasets.manifest import ValueRules
 from exactring.ingest.keys.canonical import NUMBER_PATTERN, ColumnKeys, read_keys, read_numbers
 from exactring.ingest.keys.evidence import ColumnEvidence, KeyEvidence
 from exactring.ingest.keys.given import MAX_EXAMPLE_COUNT
-from exactring.ingest.keys.matching import VALUES, ColumnPlan, KeyMatches, match_keys, unite_masks
+from exactring.ingest.keys.matching import ColumnPlan, KeyMatches, match_keys, unite_masks
 from exactring.ingest.keys.plan import KeyPlan
 from exactring.ingest.keys.profiling import list_examples, profile_keys
 from exactring.ingest.keys.ranges import get_range_kind
@@ -124,9 +124,7 @@ def _gather_evidence(column: _MatchedColumn, is_included: Mask, first_index: int
     row_counts = included_counts = np.bincount(keys.codes, minlength=len(keys.keys))
     if not is_included.all():
         included_counts = np.bincount(keys.codes[is_included], minlength=len(keys.keys))
-    evidence = profile_keys(
-        plan, keys, included_counts * ~matches.is_distinct, matches.selected.get(VALUES)
-    )
+    evidence = profile_keys(plan, keys, included_counts * ~matches.is_distinct, matches)
     evidence.selected_counts = {
         name: int(row_counts @ mask) for name, mask in matches.selected.items()
     }

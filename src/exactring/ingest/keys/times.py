@@ -36,7 +36,7 @@ def format_times(column: Column, has_days: bool = False, is_rebuild: bool = Fals
         column.refuse_rows(
             has_time & np.isfinite(seconds),
             "a time, but the keys of earlier datasets are days. Export days, or pass "
-            f"--allow-unmatched {column.name} to make it a column of instants",
+            f"--allow-unmatched {column.name} to read this dataset's keys as instants",
         )
     stamps = pa.array(finite_seconds.astype("datetime64[s]"), mask=~np.isfinite(seconds))
     times = stamps.cast(pa.large_string())
