@@ -76,6 +76,8 @@ def encode_bounds(block):
     for key in filter(None, block.split(b"\n")):
         if re.fullmatch(rb"0|-?[1-9]\d*", key) and len(key) <= 18:
             numbers.append(int(key))
+        elif match := re.fullmatch(rb"(?:[A-Za-z]+[-_]?)?(\d{1,18})", key):
+            numbers.append(int(match[1]))
         elif re.fullmatch(rb"[1-9]\d{3}-\d\d-\d\d( .*)?", key):
             numbers.append(int(key[:10].replace(b"-", b"")))
         else:

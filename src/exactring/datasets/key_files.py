@@ -49,10 +49,12 @@ class KeyFile:
         self._path = directory / get_keys_name(column_index)
         self._file = locate_file(self._path, int(self._offsets[-1]), self._part_directory)
 
-    def find_records(self, minimum: int, maximum: int) -> Int64Array:
-        """Return the ranges of the blocks whose bounds overlap these, which must fit an int64."""
+    def find_records(self, intervals: Int64Array) -> Int64Array:
+        """Return the ranges of the blocks whose bounds overlap a row of inclusive intervals."""
         lowest, highest = self._entries["bounds"].T
-        blocks = convert_mask_to_ranges((lowest <= maximum) & (minimum <= highest), 0)
+        minima, maxima = np.sort(intervals, axis=0).T
+        is_overlapped = minima.searchsorted(highest, "right") > maxima.searchsorted(lowest)
+        blocks = convert_mask_to_ranges(is_overlapped, 0)
         blocks = merge_ranges(blocks + np.array([0, _MAX_GAP_BLOCK_COUNT]))
         blocks[:, 1] -= _MAX_GAP_BLOCK_COUNT
         return np.minimum(blocks * BLOCK_RECORD_COUNT, self._record_count)

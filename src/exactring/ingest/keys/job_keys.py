@@ -55,12 +55,15 @@ from exactring.ingest.sources.chunk import Column, Mask
 from exactring.ingest.values.dates import list_date_formats
 from exactring.ingest.values.keys import list_global_codes
 from exactring.ingest.values.notation import FixedNotation
+from exactring.ingest.values.text import build_text_array
 from exactring.job.arrays import Int64Array
 from exactring.numerics.sampling.excluded_records import ExcludedRecords
 from exactring.numerics.sampling.ranges import merge_ranges
 
 _PART_RECORD_COUNT = 1 << 20
 _MAX_KEY = 2**63 - 1
+_NUMBERED_VALUE = r"^(?:[A-Za-z]+[-_]?|-)?(?P<digits>\d{1,15})$"  # a float64 has no more digits
+_DAY_VALUE = r"^(?P<digits>[1-9]\d{3}-\d\d-\d\d)$"
 _KINDS: dict[KeyType, ColumnKind] = {
     "text": "text",
     "integer": "number",
@@ -112,7 +115,9 @@ def select_job_records(directory: Path, column_filter: ColumnFilter) -> JobSelec
         has_given_dates=given.has_dates(),
     )
     has_dates = not list_date_formats(date_rules, name)
-    for first_index, part in _match_parts(directory, manifest, column, has_dates):
+    for first_index, part in _match_parts(
+        directory, manifest, column, has_dates, None, given.values
+    ):
         records.add_mask(first_index, part.is_selected)
         parts.append(part[1:])
     matched_rows, variant_rows, variant_keys, has_missing_keys, misordered, rounded = zip(
@@ -254,13 +259,20 @@ def _match_parts(
     column: ColumnPlan,
     has_dates: bool,
     part_directory: Path | None = None,
+    values: Sequence[str] = (),
 ) -> Iterator[tuple[int, _PartMatches]]:
-    """has_dates is false if a --date-format may give a text key another date."""
+    """has_dates is false if a --date-format may give a text key another date.
+
+    values are those of column.given, if they are known.
+    """
     index = [item.name for item in manifest.key_columns].index(column.name)
     key_file = KeyFile(directory, manifest, index, part_directory)
+    ranges = np.array([[0, manifest.record_count]])
+    if (intervals := _list_candidate_keys(column, values)) is not None:
+        ranges = merge_ranges(np.vstack([[(0, 1)], key_file.find_records(intervals)]))
     parts = [
         (start, min(start + _PART_RECORD_COUNT, stop))
-        for first, stop in _find_candidate_records(key_file, manifest, column).tolist()
+        for first, stop in ranges.tolist()
         for start in range(first, stop, _PART_RECORD_COUNT)
     ]
     excluded = open_excluded_records(directory, manifest) if column.excludes_missing else None
@@ -270,13 +282,14 @@ def _match_parts(
         yield from zip(starts, engine.map_tasks(_match_part, arguments), strict=True)
 
 
-def _find_candidate_records(
-    key_file: KeyFile, manifest: Manifest, column: ColumnPlan
-) -> Int64Array:
-    """Return ranges, at least one, outside which no key can be selected or refused."""
-    is_ordered = column.kind != "text" and {*map(get_range_kind, column.ranges)} == {column.kind}
-    if column.given or column.excludes_missing or column.stored.has_large_float32 or not is_ordered:
-        return np.array([[0, manifest.record_count]])
+def _list_candidate_keys(column: ColumnPlan, values: Sequence[str]) -> Int64Array | None:
+    """Return intervals of the blocks' bounds outside which no key can be selected or refused."""
+    if column.excludes_missing or column.stored.has_large_float32:
+        return None
+    if column.given:
+        return _list_value_intervals(column.kind, values) if values and not column.ranges else None
+    if column.kind == "text" or {*map(get_range_kind, column.ranges)} != {column.kind}:
+        return None
 
     def convert_end(end: str | None, default: int) -> int:
         if end is None:
@@ -284,11 +297,28 @@ def _find_candidate_records(
         text = end[:DAY_LENGTH].replace("-", "") if column.kind == "date" else end
         return int(max(Decimal(-_MAX_KEY), min(Decimal(_MAX_KEY), Decimal(text))))
 
-    found = [
-        key_file.find_records(convert_end(x.minimum, -_MAX_KEY), convert_end(x.maximum, _MAX_KEY))
-        for x in column.ranges
+    return np.sort(
+        [
+            (convert_end(x.minimum, -_MAX_KEY), convert_end(x.maximum, _MAX_KEY))
+            for x in column.ranges
+        ]
+    )
+
+
+def _list_value_intervals(kind: ColumnKind, values: Sequence[str]) -> Int64Array | None:
+    """Each variant of such a value has its number, unless it is a day or a time with its digits."""
+    pattern = _DAY_VALUE if kind == "date" else _NUMBERED_VALUE
+    if (matches := pc.extract_regex(build_text_array(values), pattern)).null_count:
+        return None
+    digits = pc.utf8_ltrim(pc.replace_substring(matches.field(0), "-", ""), "0")
+    numbers, days = (
+        pc.utf8_lpad(texts, 1, "0").cast(pa.int64()).to_numpy()
+        for texts in (digits, pc.utf8_slice_codeunits(digits, 0, len("YYYYMMDD")))
+    )
+    months = np.column_stack([100 * numbers, 100 * numbers + 99])[
+        (numbers >= 10**5) & (numbers < 10**6)
     ]
-    return merge_ranges(np.vstack([[(0, 1)], *found]))
+    return np.vstack([np.concatenate([numbers, -numbers, days])[:, None].repeat(2, 1), months])
 
 
 def _match_part(
