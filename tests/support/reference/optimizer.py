@@ -212,7 +212,7 @@ def update_tensor(model, tensor, step, masters, moments, totals):
             operands = (values[chunk] for values in (moments, totals, masters, minimum, maximum))
             moments[chunk], changes[chunk] = update_muon(coefficients, *operands)
     elif abs(totals).max() > 255 << 23 + coefficients.total_shift:
-        raise StepOverflowError(model.prefix + tensor.name)
+        raise StepOverflowError("mean gradients")
     else:
         moments[rows], changes = update_adamw(coefficients, moments[rows], totals[rows])
     decays = round_shift(

@@ -30,7 +30,7 @@ BASIS[0, 32] = 16
 
 
 class StepOverflowError(Exception):
-    """The step is not applied. The argument is the name of the layer or tensor."""
+    """The step is not applied. The argument is a part of the product's message."""
 
 
 @dataclass
@@ -167,7 +167,7 @@ def _round_deltas(model, totals, extra_bits, key, positions, name):
     )
     shifts = np.maximum(smallest_shifts, np.maximum(extra_bits, 1))
     if (shifts - extra_bits > model.max_exponent).any():
-        raise StepOverflowError(model.prefix + name)
+        raise StepOverflowError(f"the deltas of {'the pilot' if model.is_pilot else name}")
     return totals + (
         draw_words(key, positions, totals.shape[1]) >> 32 - shifts
     ) >> shifts, shifts - extra_bits
