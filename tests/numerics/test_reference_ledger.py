@@ -74,6 +74,20 @@ def test_a_target_matrix_with_weights_constraints_and_exclusions(tmp_path):
     bundle = train_bundle(tmp_path / "job", MATRIX_JOB, "--workers=3")
     assert recompute_bundle(bundle, dataset)["step"] == 8
 
+    # A warm start with kept, new and unconstrained targets.
+    arguments = (
+        "--label=cured",
+        "--fraction-label=late",
+        "--ignore=lgd",
+        *TARGET_ARGUMENTS[3:6],
+        "--horizon=30",
+    )
+    (tmp_path / "next").mkdir()
+    dataset = prepare_dataset(tmp_path / "next", [*arguments, f"--preprocessing={bundle}"])
+    keys = f"[model]\nwarm_start = '{bundle}'\nmonotonic_targets = ['late', 'default']"
+    next_bundle = train_bundle(tmp_path / "next" / "job", MATRIX_JOB.replace("[model]", keys))
+    assert recompute_bundle(next_bundle, dataset, bundle)["step"] == 8
+
 
 @pytest.mark.slow
 def test_a_ledger_past_the_bias_correction(tmp_path):

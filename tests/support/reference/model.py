@@ -238,14 +238,27 @@ class Model:
         items = sorted(self.job["model"].get("monotonic", []), key=lambda item: item["index"])
         return {item["index"]: 1 if item["direction"] == "increasing" else -1 for item in items}
 
-    def list_signs(self, layer):
-        """Return the signs of the inputs of `layer`; H + 1 gives those of the logits."""
+    def _list_input_signs(self, layer):
         if layer == 0:
             return np.array([self.constraints.get(column, 0) for column in self.input_columns])
-        if layer > len(self.hidden_sizes):
-            return np.ones(len(self.targets), np.int64)
         units = np.arange(size := self.hidden_sizes[layer - 1])
         return (1 - units % 2 * 2) * (units < min(size - size // 4, 256)) * bool(self.constraints)
+
+    def _get_logit_sign(self, target):
+        names = self.job["model"].get("monotonic_targets")
+        if names is None or target.get("event", target.get("name")) in names:
+            return 1
+        has_event = any(other.get("event") in names for other in self.targets)
+        return -1 if has_event and "event" in target else 0
+
+    def _list_weight_signs(self, layer):
+        """Return for each weight whether its input has a sign, and the product of the signs."""
+        input_signs = self._list_input_signs(layer)
+        if layer < len(self.hidden_sizes):
+            products = np.outer(self._list_input_signs(layer + 1), input_signs)
+            return np.broadcast_to(input_signs != 0, products.shape), products
+        products = np.outer([self._get_logit_sign(target) for target in self.targets], input_signs)
+        return products != 0, products
 
     @cached_property
     def bounds(self):
@@ -259,10 +272,9 @@ class Model:
         )
         constrained_columns = list(self.constraints)
         if tensor.kind == "weight":
-            input_signs = self.list_signs(tensor.layer)
-            products = np.outer(self.list_signs(tensor.layer + 1), input_signs)
-            minimum[(input_signs != 0) & (products >= 0)] = 0
-            maximum[(input_signs != 0) & (products <= 0)] = 0
+            has_sign, products = self._list_weight_signs(tensor.layer)
+            minimum[has_sign & (products >= 0)] = 0
+            maximum[has_sign & (products <= 0)] = 0
             if tensor.layer == 0:
                 minimum[:, ~self.is_input_selected] = maximum[:, ~self.is_input_selected] = 0
         elif tensor.kind == "increments":
@@ -314,7 +326,6 @@ class Model:
         draws = draw_uniform(bound)
         if not self.constraints:
             return draws
-        input_signs = self.list_signs(tensor.layer)
         if tensor.layer == 0:
             unit_columns = np.array(list(self.constraints))[
                 np.arange(len(draws)) // 2 % len(self.constraints)
@@ -323,11 +334,12 @@ class Model:
         else:
             magnitudes = (
                 abs(draws)
-                * min(bound, 2 ** (28 if is_residual else 30) // np.count_nonzero(input_signs))
+                * min(
+                    bound,
+                    2 ** (28 if is_residual else 30)
+                    // np.count_nonzero(self._list_input_signs(tensor.layer)),
+                )
                 // bound
             )
-        return np.where(
-            input_signs != 0,
-            np.outer(self.list_signs(tensor.layer + 1), input_signs) * magnitudes,
-            draws,
-        )
+        has_sign, products = self._list_weight_signs(tensor.layer)
+        return np.where(has_sign, products * magnitudes, draws)

@@ -126,15 +126,23 @@ class ReferenceRun:
         self.moments = {name: np.zeros_like(masters) for name, masters in self.masters.items()}
 
     def _copy_masters(self, parent_masters):
+        """The parent must have the same vocabularies."""
+
         def get_pilot_shapes(masters):
             return {
                 name: values.shape for name, values in masters.items() if name.startswith("pilot.")
             }
 
         keeps_pilot = get_pilot_shapes(parent_masters) == get_pilot_shapes(self.masters)
-        for name in self.masters:
-            if keeps_pilot or not name.startswith("pilot."):
-                self.masters[name] = parent_masters[name].astype(np.int64)
+        parent_targets = np.array(self.job["model"].get("parent_targets", []), np.int64)
+        for name, masters in self.masters.items():
+            if name.startswith("output.") and len(parent_targets):
+                is_bias = name == "output.bias"
+                rows = (parent_masters[name].T if is_bias else parent_masters[name])[parent_targets]
+                new_rows = masters.T if is_bias else 0
+                masters.flat = np.where(parent_targets[:, None] >= 0, rows, new_rows)
+            elif not name.startswith("pilot.") or (keeps_pilot and not len(parent_targets)):
+                masters[:] = parent_masters[name]
 
     def _round_masters(self, model):
         return {
