@@ -4,6 +4,8 @@ from decimal import Decimal
 
 import numpy as np
 import pytest
+from msgspec import UNSET
+from msgspec.structs import replace
 
 from exactring.errors import OverflowRefusal
 from exactring.job.arrays import MAX_SAMPLE_WEIGHT
@@ -163,7 +165,6 @@ def test_steps_equal_the_reference(case, backend, monkeypatch):
         ({"columns": ("numeric_1", "category_1")}, 100, 1),
         ({"optimizer": {"backward_sampling": False}, "categorical_cardinalities": ()}, None, 3),
         ({"optimizer": {"forward_sampling": False}}, 3000, 12),
-        (MONOTONIC, 999, 5),
         ({"hidden_sizes": (3, 259), "global_batch_size": 5, "steps": 2}, None, 256),
     ],
 )
@@ -171,6 +172,20 @@ def test_version_3_equals_the_reference(options, max_weight, target_count, backe
     monkeypatch.setenv(BACKEND_VARIABLE, backend)
     job = build_small_job(**options | {"numerics_version": 3})
     compare_steps(*build_trainer(summarize_records(job, max_weight, target_count), max_weight))
+
+
+@pytest.mark.parametrize("backend", list_backend_names())
+@pytest.mark.parametrize("names", [("0", "1", "default"), ("1",)])
+def test_the_signs_of_several_targets_equal_the_reference(names, backend, monkeypatch):
+    monkeypatch.setenv(BACKEND_VARIABLE, backend)
+    job = summarize_records(build_small_job(**MONOTONIC | {"numerics_version": 3}), 999, 5)
+    pairs = zip(job.data.targets, [UNSET, UNSET, UNSET, "default", "prepaid"], strict=True)
+    targets = [replace(item, name=str(i), event=event) for i, (item, event) in enumerate(pairs)]
+    data, model = (
+        replace(job.data, targets=tuple(targets)),
+        replace(job.model, monotonic_targets=names),
+    )
+    compare_steps(*build_trainer(replace(job, data=data, model=model), 999))
 
 
 @pytest.mark.parametrize("backend", list_backend_names())

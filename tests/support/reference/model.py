@@ -245,8 +245,8 @@ class Model:
         return (1 - units % 2 * 2) * (units < min(size - size // 4, 256)) * bool(self.constraints)
 
     def _get_logit_sign(self, target):
-        names = self.job["model"].get("monotonic_targets")
-        if names is None or target.get("event", target.get("name")) in names:
+        names = self.job["model"].get("monotonic_targets", [])
+        if "targets" not in self.counts or target.get("event", target.get("name")) in names:
             return 1
         has_event = any(other.get("event") in names for other in self.targets)
         return -1 if has_event and "event" in target else 0
