@@ -101,12 +101,12 @@ def install_injector(directory):
         ).start()
     )
 
-    def run_steps(self):
+    def run_steps(self, timer):
         if self._resources.settings.machine == FAULTY_MACHINE:
             start_thread_once()
         loops.append(self)
         try:
-            real_run_steps(self)
+            real_run_steps(self, timer)
         finally:
             loops.clear()
 

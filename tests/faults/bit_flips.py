@@ -21,6 +21,7 @@ import sys
 import time
 import urllib.request
 from collections import Counter
+from dataclasses import replace
 from pathlib import Path
 
 import numpy as np
@@ -40,6 +41,12 @@ WORKLOAD = Workload(
     cardinalities=(50, 20_000),
     hidden_sizes=(520, 300),
 )
+WORKLOADS = {
+    2: WORKLOAD,
+    3: replace(
+        WORKLOAD, numerics_version=3, optimizer='algorithm = "muon"\nforward_sampling = true'
+    ),
+}
 TRAIN_OPTIONS = ("--workers", 3, "--machines", 3, "--threads", 1, "--save-interval", 0.1)
 SAVES_PER_FLIP = 3  # the first may be under way at the flip, and the second of the same step
 PROGRESS_TIMEOUT_S = 60
@@ -94,6 +101,7 @@ class InjectedRun:
         command = [sys.executable, "-m", "tests.faults.bit_flip_injector", directory, "train"]
         command += [job_path, "--run-dir", directory / "run", *TRAIN_OPTIONS]
         command = override_options(command, options)
+        self._machine_count = int(command[command.index("--machines") + 1])
         with (directory / "train.log").open("wb") as log:
             self._process = subprocess.Popen(
                 list(map(str, command)), stdout=log, stderr=log, start_new_session=True
@@ -149,7 +157,8 @@ class InjectedRun:
             raise RunEndedError("wrong hash")
         if 0 < step < self._step:
             raise RunEndedError("older step")
-        if step <= self._step or (status["state"], status["machine_count"]) != ("running", 3):
+        is_complete = status["machine_count"] == self._machine_count
+        if step <= self._step or status["state"] != "running" or not is_complete:
             return False
         self._step = step
         return True
@@ -237,6 +246,7 @@ def main():
     parser.add_argument("--target", choices=["buffer", *ADDRESS_KINDS], default="buffer")
     parser.add_argument("--coordinator", action="store_true", help="instead of a worker")
     parser.add_argument("--bits", type=int, default=1, help="random bits in each flip")
+    parser.add_argument("--numerics-version", type=int, choices=WORKLOADS, default=2)
     arguments, options = parser.parse_known_args()
     if arguments.target == "buffer" and (arguments.coordinator or arguments.bits != 1):
         parser.error("--coordinator and --bits need a --target other than buffer")
@@ -246,6 +256,7 @@ def main():
         arguments.seed,
         arguments.target,
         options,
+        WORKLOADS[arguments.numerics_version],
         machine=None if arguments.coordinator else FAULTY_MACHINE,
         bit_count=arguments.bits,
     )
