@@ -112,7 +112,8 @@ class ColumnEvidence(msgspec.Struct, kw_only=True):
 
     def list_rows(self, table: Literal["carried", "given"]) -> Int64Array:
         parts = self.carried_rows if table == "carried" else self.given_rows
-        return np.unique(np.concatenate([np.empty(0, np.int64), *parts]))
+        rows = np.sort(np.concatenate([np.empty(0, np.int64), *parts]))
+        return rows.compress(np.diff(rows, prepend=rows[:1] - 1) != 0)  # np.unique is far slower
 
 
 class KeyEvidence(msgspec.Struct):
