@@ -17,7 +17,7 @@ from typing import Any, Generic, NamedTuple, TypeVar
 import msgspec
 
 from exactring.engines.engine import Engine
-from exactring.engines.serialization import decode_value, encode_value, hash_value
+from exactring.engines.serialization import EncodedValue, decode_value, encode_value, hash_value
 from exactring.engines.shared_files import create_task_directory
 from exactring.engines.task_files import upload_task_file
 from exactring.object_store import S3Path
@@ -45,7 +45,7 @@ class Completed(NamedTuple, Generic[Result]):
 
 class _Checkpoint(msgspec.Struct):
     fingerprint: str
-    result_hashes: list[str] = []  # each names a file with a line for each of some tasks
+    result_hashes: list[str] = []  # each names a file with the results of some tasks
     file_hashes: dict[str, str] = {}
     object_names: set[str] = set()  # of the tasks' files in an object store
 
@@ -152,13 +152,15 @@ class TaskRunner:
                 with path.open("rb") as file:
                     os.fsync(file.fileno())
                 checkpoint.file_hashes[path.name] = hash_file(path)
-        lines = b"".join(b"%s %s\n" % (k.encode(), encode_value(self._results[k])) for k in keys)
-        checkpoint.result_hashes.append(hashlib.sha256(lines).hexdigest())
-        write_durably(self._directory / checkpoint.result_hashes[-1], lines)
+        content = msgspec.msgpack.encode({key: encode_value(self._results[key]) for key in keys})
+        checkpoint.result_hashes.append(hashlib.sha256(content).hexdigest())
+        write_durably(self._directory / checkpoint.result_hashes[-1], content)
         write_checked_file(self._checkpoint_path, msgspec.msgpack.encode(checkpoint))
         self._saved_s = time.monotonic()
 
-    def _read_checkpoint(self, fingerprint: str | None) -> tuple[_Checkpoint, dict[str, bytes]]:
+    def _read_checkpoint(
+        self, fingerprint: str | None
+    ) -> tuple[_Checkpoint, dict[str, EncodedValue]]:
         content = read_checked_file(self._checkpoint_path)
         checkpoint, results = msgspec.msgpack.decode(content, type=_Checkpoint), {}
         hashes = {name: hash_file(self._directory / name) for name in checkpoint.file_hashes}
@@ -167,11 +169,10 @@ class TaskRunner:
         if checkpoint.object_names - {path.name for path in self._file_directory.iterdir()}:
             raise ValueError(f"{self._file_directory} lacks files of {self._checkpoint_path}")
         for name in checkpoint.result_hashes:
-            lines = (self._directory / name).read_bytes()
-            if hashlib.sha256(lines).hexdigest() != name:
+            content = (self._directory / name).read_bytes()
+            if hashlib.sha256(content).hexdigest() != name:
                 raise ValueError(f"{self._directory / name} is damaged")
-            for key, _, result in (line.partition(b" ") for line in lines.splitlines()):
-                results[key.decode()] = result
+            results |= msgspec.msgpack.decode(content, type=dict[str, EncodedValue])
         return checkpoint, results
 
 

@@ -6,7 +6,7 @@ from importlib.metadata import version
 from exactring.engines.serialization import hash_value
 from exactring.ingest.sources.listing import Source
 
-_LAYOUT_VERSION = 3  # of checkpoints
+_LAYOUT_VERSION = 4  # of checkpoints
 
 
 def compute_fingerprint(sources: Sequence[Source], settings: object) -> str | None:
