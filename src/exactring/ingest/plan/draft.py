@@ -21,9 +21,10 @@ from exactring.ingest.plan.roles import build_roles, check_columns, list_inferre
 from exactring.ingest.plan.row_counting import RecordDownloads, count_csv_rows
 from exactring.ingest.plan.sampling import iterate_included_rows, sample_columns
 from exactring.ingest.plan.split_reader import SelectRows, read_split
-from exactring.ingest.plan.splitting import read_layout
+from exactring.ingest.plan.splitting import SourceLayout, read_layout
 from exactring.ingest.sources.listing import Source, Warn
 
+_MAX_FOOTER_COUNT = 8  # of one task, which costs a Dask scheduler as much as a footer does a worker
 _MAX_SEARCHED_ROW_COUNT = 1 << 18  # beyond them, a wrong guess costs less than a sequential search
 
 
@@ -64,7 +65,12 @@ def draft_plan(
         keeps_blank_rows=keeps_blank_rows,
         has_exclusions=bool(has_exclusions or roles.compared or options.excluded_rows),
     )
-    results = engine.map_tasks(read_layout, ((plan, index) for index in range(len(sources))))
+    indices, size = (
+        range(len(sources)),
+        min(_MAX_FOOTER_COUNT, -(-len(sources) // engine.worker_count)) or 1,
+    )
+    batches = ((plan, indices[start : start + size]) for start in indices[::size])
+    results = itertools.chain.from_iterable(engine.map_tasks(_read_layouts, batches))
     layouts = {index: layout for index, layout in enumerate(results) if layout}
     for message in itertools.chain.from_iterable(layout.warnings for layout in layouts.values()):
         warn(message)
@@ -90,6 +96,10 @@ def draft_plan(
         text_typed_names=frozenset().union(*(item.text_typed_names for item in layouts.values())),
     )
     return guess_notations(assign_kinds(plan, sample_columns(plan, None, engine)), None)
+
+
+def _read_layouts(plan: ReadPlan, indices: range) -> list[SourceLayout | None]:
+    return [read_layout(plan, index) for index in indices]
 
 
 def guess_notations(plan: ReadPlan, select_rows: SelectRows | None) -> ReadPlan:
