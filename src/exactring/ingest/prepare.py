@@ -192,11 +192,11 @@ def _run_stages(
         )
 
         start_phase("lineage")
-        vocabulary_paths = [item.path for item in fitted.vocabularies]
+        store_vocabularies = functools.partial(store_vocabulary_files, engine, fitted.vocabularies)
         if store_directory:
-            task_uploads.append(functools.partial(store_vocabulary_files, engine, vocabulary_paths))
+            task_uploads.append(store_vocabularies)
         else:
-            store_vocabulary_files(engine, vocabulary_paths, directory)
+            store_vocabularies(directory)
         dataset_hash = hash_manifest(manifest)
         lineage = build_lineage(dataset_hash, hashes.sources, options, dialect)
         lineage = replace(lineage, snapshots=list_snapshots(sources))

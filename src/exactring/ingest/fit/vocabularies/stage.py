@@ -17,6 +17,7 @@ from msgspec.structs import replace
 from exactring.datasets.manifest import (
     RESERVED_CATEGORY_COUNT,
     CategoricalColumn,
+    check_file_hash,
     get_vocabulary_name,
 )
 from exactring.engines.engine import Engine
@@ -53,7 +54,7 @@ from exactring.ingest.sources.lines import pack_texts, unpack_texts
 from exactring.ingest.values.key_tables import KeyTable
 from exactring.job.arrays import Int64Array
 from exactring.object_store.exclusive_upload import DirectoryUpload
-from exactring.system.files import replace_durably
+from exactring.system.files import write_durably
 
 
 @dataclasses.dataclass(frozen=True, kw_only=True)
@@ -72,6 +73,7 @@ class FittedVocabulary(msgspec.Struct):
     column: CategoricalColumn
     warnings: list[str]
     # The rest describes an updated vocabulary.
+    has_hashed_keys: bool = False  # its task file has the lines
     erased_key_counts: dict[str, int] = {}  # its entry of Account.erased_key_counts
     key_counts: dict[int, int] = {}  # the result of select_key_counts
     new_key_count: int = 0  # the rows of the most frequent new key, unless that is a period
@@ -104,22 +106,37 @@ def read_stored_categories(path: Path, index: int) -> Int64Array:
 
 
 def store_vocabulary_files(
-    engine: Engine, paths: Sequence[Path], target: Path | DirectoryUpload
+    engine: Engine, fitted: Sequence[Completed[FittedVocabulary]], target: Path | DirectoryUpload
 ) -> set[str]:
-    """Store the vocabulary of each task file of paths in the dataset, and return the names."""
-    return {*engine.map_tasks(_store_file, [(x, index, target) for index, x in enumerate(paths)])}
+    """Store each vocabulary in the dataset, and return the names."""
+    tasks = [(path, i, x.column, x.has_hashed_keys, target) for i, (x, path) in enumerate(fitted)]
+    return {*engine.map_tasks(_store_file, tasks)}
 
 
-def _store_file(path: Path, index: int, target: Path | DirectoryUpload) -> str:
-    name = get_vocabulary_name(index)
+def _store_file(
+    path: Path,
+    index: int,
+    column: CategoricalColumn,
+    is_hashed: bool,
+    target: Path | DirectoryUpload,
+) -> str:
+    """Hashing the keys again is faster than passing their lines through a task's file."""
+    name, keys = get_vocabulary_name(index), unpack_texts(*read_shared_entry(path, f"keys-{index}"))
+    written, content = encode_vocabulary(
+        column.name, keys if is_hashed else _hash_keys(column.name, keys)
+    )
+    check_file_hash(path, written.vocabulary_hash, column.vocabulary_hash)
     if isinstance(target, DirectoryUpload):
         with create_task_directory() as directory:
-            target.upload_task_file(directory / _store_file(path, index, directory))
-        return name
-    (content,) = next(read_sections([path], f"file-{index}"))
-    with replace_durably(target / name) as file:
-        file.write(content.data)
+            (directory / name).write_bytes(content)
+            target.upload_task_file(directory / name)
+    else:
+        write_durably(target / name, content)
     return name
+
+
+def _hash_keys(column_name: str, keys: pa.Array) -> pa.Array:
+    return hash_keys(pa.scalar(column_name, pa.large_string()), keys)
 
 
 def _fit_vocabulary_group(path: Path, plan: VocabularyPlan, group: range) -> list[FittedVocabulary]:
@@ -143,7 +160,7 @@ def _create_vocabulary(
     keys, unknown_share = choose_vocabulary(name, spelling, counted, *limits, warnings.append)
     del counted
     writer.add_entries({f"keys-{index}": pack_texts(keys)})
-    column = _write_lines(writer, name, index, hash_keys(pa.scalar(name, pa.large_string()), keys))
+    column, _ = encode_vocabulary(name, _hash_keys(name, keys))
     return FittedVocabulary(replace(column, unknown_share=unknown_share), warnings)
 
 
@@ -155,7 +172,7 @@ def _update_vocabulary(
     index: int,
 ) -> FittedVocabulary:
     column, lines, options = stored.columns[index], stored.read_lines(index), plan.options
-    result = FittedVocabulary(column, [])
+    result = FittedVocabulary(column, [], has_hashed_keys=True)
     counts = _read_stored_counts(totals, index, len(lines))
     is_kept = np.zeros(len(lines), np.bool_)
     is_kept[list_first_rows(KeyTable().add_keys(lines, np.zeros(len(lines), np.int32)))] = True
@@ -177,21 +194,13 @@ def _update_vocabulary(
     if len(keys) > 0 and not are_period_keys(keys[:1].to_pylist()):
         result.new_key_count = int(added_counts[0])
     result.key_counts = select_key_counts(np.append(counts[is_kept], added_counts))
-    added_lines = hash_keys(pa.scalar(column.name, pa.large_string()), keys)
+    added_lines = _hash_keys(column.name, keys)
     lines = pa.concat_arrays([lines.filter(is_kept), added_lines])
     categories = np.flatnonzero(np.append([True] * RESERVED_CATEGORY_COUNT, is_kept))
     categories = np.append(categories, np.full(len(keys), -1))
     writer.add_entries({f"keys-{index}": pack_texts(lines), f"categories-{index}": [categories]})
-    written = _write_lines(writer, column.name, index, lines)
+    written, _ = encode_vocabulary(column.name, lines)
     return replace(result, column=replace(written, unknown_share=column.unknown_share))
-
-
-def _write_lines(
-    writer: TaskFileWriter, name: str, index: int, lines: pa.Array
-) -> CategoricalColumn:
-    column, content = encode_vocabulary(name, lines)
-    writer.add_entries({f"file-{index}": [np.frombuffer(content, np.uint8)]})
-    return column
 
 
 def _read_frequent_keys(totals: list[Path], index: int, limit: int) -> pa.Table:
