@@ -129,6 +129,10 @@ class TaskRunner:
         size = MAX_READ_FILE_COUNT if self.engine.is_distributed else len(paths)
         return [paths[start : start + size] for start in range(0, len(paths), size)]
 
+    def list_paths(self) -> set[Path]:
+        """Return Completed.path of all tasks so far."""
+        return {self._file_directory / key for key in self._results}
+
     def delete_files(self, paths: Sequence[Path]) -> None:
         """Delete the files of tasks. Every task that reads one of them must have run."""
         hashes = [self._checkpoint.file_hashes.pop(path.name, None) for path in paths]

@@ -136,7 +136,11 @@ def _upload_dataset(
     _delete_other_files(staging, _PART_NAME, part_names)
     # Listed before the commit, so that they include no part of a command that starts after it.
     unused_names = upload.list_objects(_PART_NAME) - part_names
-    upload.upload_files(part_names, {name for call in task_uploads for name in call(upload)})
+
+    def run_tasks() -> set[str]:
+        return {name for call in task_uploads for name in call(upload)}
+
+    upload.upload_files(part_names, run_tasks if task_uploads else None)
     upload.delete_objects(unused_names)
 
 

@@ -182,7 +182,7 @@ def _run_stages(
             key_types = account.key_types
         start_phase("fit")
         fitted = fit_preprocessing(runner, scanned, options, parent, account, warn)
-        runner.delete_files([x.path for x in scanned.scans] + [x.path for x in scanned.totals])
+        runner.delete_files([*runner.list_paths() - {item.path for item in fitted.vocabularies}])
 
         record_count, prefix = scanned.count_records(), owner.name_prefix
         part_plan = PartPlan(output, root, fitted.preprocessing, record_count, key_types, prefix)

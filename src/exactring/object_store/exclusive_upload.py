@@ -23,6 +23,7 @@ from exactring.object_store.client import (
 )
 from exactring.object_store.paths import S3Path
 from exactring.object_store.streamed_upload import StreamedUpload
+from exactring.system.background import ThreadExecutor
 
 _READ_BYTES = 16 << 20
 
@@ -90,24 +91,32 @@ class DirectoryUpload:
                 stream.abort_upload()
 
     def upload_files(
-        self, stored_names: Set[str] = frozenset(), task_names: Set[str] = frozenset()
+        self, stored_names: Set[str] = frozenset(), run_tasks: Callable[[], Set[str]] | None = None
     ) -> None:
         """Raises InputError if another command writes target, or has completed other content.
 
-        Each of stored_names must be in target already, unless it is below source. task_names are
-        those of upload_task_file.
+        Each of stored_names must be in target already, unless it is below source. run_tasks is
+        called during the uploads, and returns the names of upload_task_file.
         """
         paths = (path for path in self._source.rglob("*") if path.is_file())
         names = {path.relative_to(self._source).as_posix() for path in paths} | {*self._streams}
         if not self._is_claimed:
             self.claim_target()
-        if task_names:
-            self._confirm_uploads(task_names)
-        self._check_stored_objects(stored_names - names)
-        for name in sorted(names - {self._first_name, self._last_name}):
-            self._upload_file(name, self._check_ownership)
-            self._confirm_uploads({name})
-        names |= task_names
+
+        def upload_own_files() -> None:
+            self._check_stored_objects(stored_names - names)
+            for name in sorted(names - {self._first_name, self._last_name}):
+                self._upload_file(name, self._check_ownership)
+                self._confirm_uploads({name})
+
+        if run_tasks is None:
+            upload_own_files()
+        else:
+            with ThreadExecutor(1, "upload") as executor:
+                future = executor.submit(upload_own_files)
+                self._confirm_uploads(task_names := run_tasks())
+                future.result()
+            names |= task_names
         self.delete_objects(self.list_objects(self._pattern) - names)
         self._upload_file(self._last_name, self._check_ownership)
         for name in names:  # a store may ignore the conditions
