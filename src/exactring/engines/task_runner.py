@@ -166,7 +166,8 @@ class TaskRunner:
         self, fingerprint: str | None
     ) -> tuple[_Checkpoint, dict[str, EncodedValue]]:
         content = read_checked_file(self._checkpoint_path)
-        checkpoint, results = msgspec.msgpack.decode(content, type=_Checkpoint), {}
+        checkpoint = msgspec.msgpack.decode(content, type=_Checkpoint)
+        results: dict[str, EncodedValue] = {}
         hashes = {name: hash_file(self._directory / name) for name in checkpoint.file_hashes}
         if (checkpoint.fingerprint, checkpoint.file_hashes) != (fingerprint, hashes):
             raise ValueError(f"{self._checkpoint_path} is of another command or of other files")
