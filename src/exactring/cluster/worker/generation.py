@@ -63,6 +63,8 @@ class WorkerGeneration:
         self.number = start.generation
         self.plan = decode_plan(start.plan)
         self.cancellation = Cancellation()
+        # If so, its peers serve pages already, and their caches are filled.
+        self._continues_training = start.memory_action != "discard" or prefetch is not None
         self._prefetch = prefetch or Prefetch(resources, self.plan.failure_timeout_s)
         self.cancellation.add_callback(self._prefetch.close)
         self.saver = Saver(
@@ -148,7 +150,9 @@ class WorkerGeneration:
             engine = get_engine(plan, layout)
             if isinstance(engine.source, PagePrefetcher):
                 peers = Peers(plan.members, start.rank, resources.tls, self.cancellation)
-                engine.source.begin_generation(peers)
+                # Moving shards would slow the first steps, and a lost machine may return.
+                refill_delay_s = plan.failure_timeout_s if self._continues_training else 0.0
+                engine.source.begin_generation(peers, refill_delay_s)
         with timer.measure_phase("create_executor"):
             connected_executor = self.standby.take_executor() if self.standby else None
             self.executor = executor = connected_executor or create_executor(
@@ -171,8 +175,11 @@ class WorkerGeneration:
         )
         try:
             failpoints.hit("recovery.connect")
-            if self.has_trained and source is engine:  # otherwise the peers may not serve data yet
-                loop.start_first_read()
+            if self._continues_training and source is engine:
+                if isinstance(engine.source, PagePrefetcher):
+                    loop.request_first_pages(engine.source)
+                if self.has_trained:
+                    loop.start_first_read()
             # Each dial and each fetch has its own timeout.
             with timer.measure_phase("connect"), resources.watchdog.declare_wait("peers"):
                 if connected_executor is None:

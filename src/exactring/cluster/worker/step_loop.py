@@ -12,6 +12,7 @@ from exactring.cluster.protocol import (
     Start,
     Timings,
 )
+from exactring.cluster.worker.pages.page_prefetch import PagePrefetcher
 from exactring.cluster.worker.phase_timer import PhaseTimer
 from exactring.cluster.worker.resources import Resources, Send
 from exactring.cluster.worker.state.retained_state import RetainedTrainingState
@@ -65,6 +66,16 @@ class StepLoop:
 
     def close(self) -> None:
         self._pipeline.close()
+
+    def request_first_pages(self, prefetcher: PagePrefetcher) -> None:
+        """A change shifts the slices. Their pages need no weights, unlike a pilot's choice."""
+        entry, step = self._plan.entry, self._plan.step + 1
+        if entry and step <= self._plan.last_step:
+            positions, checked_positions = self._pipeline.get_assignment(step)
+            if positions:
+                prefetcher.request_slice(step, entry.data_cursor, positions, is_own=True)
+            if checked_positions and self._executor.context.plan.is_recomputed(step):
+                prefetcher.request_slice(step, entry.data_cursor, checked_positions, is_own=False)
 
     def start_first_read(self) -> None:
         if self._plan.entry and self._plan.step < self._plan.last_step:

@@ -71,7 +71,7 @@ class Peers(NamedTuple):
 class PageExchange:
     """Fetches pages for one worker in one generation. Machine 0 is its own.
 
-    A shard's pages come from its owner, or until that has the shard, from any machine that does.
+    A shard's pages come from its owner, or until that has the shard, from another that does.
     If none does, a few pages come straight from the store, and many wait for the owner's download.
     """
 
@@ -104,18 +104,12 @@ class PageExchange:
 
         Raises StoreUnavailableError if no machine has a page and the store does not answer.
         """
-        for attempt in range(2):
-            if attempt and len(rows):
-                self.locate_shards()
-            shards = table.page_numbers[rows] // self.cache.shard_page_count
-            sources = self._sources[shards]
-            order = np.argsort(sources, kind="stable")
-            starts = np.flatnonzero(np.diff(sources[order], prepend=_NO_SOURCE - 1))
-            groups = np.split(rows[order], starts[1:])
-            results = self._executor.map(
-                partial(self._read_cached_rows, table), sources[order[starts]].tolist(), groups
-            )
-            rows = np.sort(np.concatenate([_NO_ROWS, *results]))
+        rows = self._read_from_sources(table, rows, self._sources)
+        if len(rows):  # a joiner's shards are still with their previous owners
+            rows = self._read_from_sources(table, rows, self.second_owners)
+        if len(rows):
+            self.locate_shards()
+            rows = self._read_from_sources(table, rows, self._sources)
         rows = self._read_uncached_rows(table, rows)
         groups = [rows[part] for _, part in self.cache.split_pages(table.page_numbers[rows])]
         list(self._executor.map(partial(self._load_rows, table), groups))
@@ -152,6 +146,19 @@ class PageExchange:
         if (page := self.cache.reader.find_bad_page(PageTable(page_numbers, pages))) is not None:
             raise ConnectionError(f"page {page} from {address} does not match the dataset hash")
         return pages
+
+    def _read_from_sources(
+        self, table: PageTable, rows: Int64Array, shard_sources: Int64Array
+    ) -> Int64Array:
+        """Return the rows that are left. shard_sources has a machine index for each shard."""
+        sources = shard_sources[table.page_numbers[rows] // self.cache.shard_page_count]
+        order = np.argsort(sources, kind="stable")
+        starts = np.flatnonzero(np.diff(sources[order], prepend=_NO_SOURCE - 1))
+        groups = np.split(rows[order], starts[1:])
+        results = self._executor.map(
+            partial(self._read_cached_rows, table), sources[order[starts]].tolist(), groups
+        )
+        return np.sort(np.concatenate([_NO_ROWS, *results]))
 
     def _read_cached_rows(self, table: PageTable, source: int, rows: Int64Array) -> Int64Array:
         """Return the rows that are left, because the source lacks them or has damaged pages."""

@@ -17,9 +17,9 @@ from exactring.cluster.worker.pages.page_requests import Address, PageClient, se
 from exactring.cluster.worker.pages.page_windows import (
     Extent,
     Window,
-    add_margin,
     allocate_window,
     copy_known_pages,
+    plan_first_fetch,
     plan_prefetch,
 )
 from exactring.cluster.worker.pages.shard_refill import RETRY_INTERVAL_S, refill_cache
@@ -45,7 +45,9 @@ _logger = logging.getLogger(__name__)
 class _Generation:
     """What a PagePrefetcher keeps until its peers change."""
 
-    def __init__(self, peers: Peers, access: StoreAccess, client: PageClient) -> None:
+    def __init__(
+        self, peers: Peers, access: StoreAccess, client: PageClient, refill_delay_s: float
+    ) -> None:
         self.peers, self._access, self._client = peers, access, client
         self._addresses = list(peers.choose_servers().values())[1:]
         client.retain_peers(self._addresses)
@@ -59,7 +61,7 @@ class _Generation:
         )
         if peers.fills_cache:
             # An error here is reported by the first read of the shard.
-            start_daemon_call(self._refill_cache, "shards")
+            start_daemon_call(lambda: self._refill_cache(refill_delay_s), "shards")
 
     def retry_until_available(self, call: Callable[[], Result]) -> Result:
         while True:
@@ -86,7 +88,8 @@ class _Generation:
         executor = ThreadPoolExecutor(_REQUEST_THREAD_COUNT, "pages")
         return PageExchange(self._access, cache, self.peers, self._client, executor)
 
-    def _refill_cache(self) -> None:
+    def _refill_cache(self, delay_s: float) -> None:
+        time.sleep(delay_s)
         refill_cache(self.exchange.result(), self._diagnose_store)
 
     def _diagnose_store(self) -> None:
@@ -138,6 +141,7 @@ class PagePrefetcher:
         )
         self._client: PageClient | None = None
         self._generation: _Generation | None = None
+        self._refill_due_at_s = 0.0
         self._window_lock = threading.Lock()
         self._streams = {True: _Stream(), False: _Stream()}  # for own slices, and for checked ones
 
@@ -166,9 +170,15 @@ class PagePrefetcher:
                 raise ExactringError(problem)
             self._access.open_cache(client, peer_addresses)
 
-    def begin_generation(self, peers: Peers) -> None:
-        """Use peers from now on. The windows stay, since their pages are verified."""
-        self._generation = _Generation(peers, self._access, self._get_client(peers.tls))
+    def begin_generation(self, peers: Peers, refill_delay_s: float = 0.0) -> None:
+        """Use peers from now on. The windows stay, since their pages are verified.
+
+        Shards move only after refill_delay_s, which a further generation does not extend.
+        """
+        if (now_s := time.monotonic()) >= self._refill_due_at_s:
+            self._refill_due_at_s = now_s + refill_delay_s
+        delay_s = min(refill_delay_s, self._refill_due_at_s - now_s)
+        self._generation = _Generation(peers, self._access, self._get_client(peers.tls), delay_s)
         for stream in self._streams.values():
             stream.prefetch = None
 
@@ -177,6 +187,14 @@ class PagePrefetcher:
         for stream in self._streams.values():
             stream.windows = []
         self._access.reload_page_hashes()
+
+    def request_slice(self, step: int, cursor: int, positions: range, is_own: bool) -> None:
+        """Before a generation's first wait_for_slice, start fetching what that will lack."""
+        stream = self._streams[is_own]
+        with self._window_lock:
+            if not any(item.find_window(step, positions) for item in (stream, self._streams[True])):
+                steps = range(step, self._job.steps + 1)
+                stream.prefetch = self._restart_stream(stream, steps, cursor, positions)
 
     def wait_for_slice(
         self, step: int, cursor: int, positions: range, is_own: bool = True
@@ -197,8 +215,10 @@ class PagePrefetcher:
                 stream.add_window(self._generation.wait_for_result(fetch.future))
                 window = window or stream.find_window(step, positions)
             if window is None:
-                widened = add_margin(positions, self._job.global_batch_size, 0.25)
-                window = self._fetch_step(step, cursor, widened)
+                # At a cold start, each page may cost a request to the store.
+                last_step = self._job.steps if stream.windows else step
+                fetch = self._restart_stream(stream, range(step, last_step + 1), cursor, positions)
+                stream.add_window(window := self._generation.wait_for_result(fetch.future))
             stream.windows = [item for item in stream.windows if item.extent.steps.stop > step]
             if not (stream.windows and stream.windows[0].extent.steps.start <= step + 1):
                 stream.windows = [window]
@@ -218,10 +238,14 @@ class PagePrefetcher:
         if cache := self._access.open_stored_cache():
             serve_requests(connection, request, cache, self._access.check_store)
 
-    def _fetch_step(self, step: int, cursor: int, positions: range) -> Window:
-        assert self._generation is not None
-        fetch = self._start_fetch(Extent(range(step, step + 1), cursor, positions))
-        return self._generation.wait_for_result(fetch.future)
+    def _restart_stream(
+        self, stream: _Stream, steps: range, cursor: int, positions: range
+    ) -> _Fetch:
+        """Begin again with a short window: the next step would wait while a long one is widened."""
+        extent = plan_first_fetch(steps, cursor, positions, self._job.global_batch_size)
+        fetch = self._start_fetch(extent)
+        stream.windows, stream.prefetch = [], None
+        return fetch
 
     def _start_fetch(self, extent: Extent) -> _Fetch:
         generation, steps = self._generation, extent.steps

@@ -21,7 +21,7 @@ from exactring.numerics.sampling.schedule import Schedule
 # fetch more pages that the slice has left by then. Up to three are in memory.
 MAX_WINDOW_BYTES = 32 << 20
 _MAX_WINDOW_STEP_COUNT = 64
-_WINDOW_GROWTH = 4  # the first window has one step, because training waits for it
+_WINDOW_GROWTH = 4  # the first window is short, because training waits for it
 _MIN_LEAD_STEP_COUNT = 3  # by which a fetch starts before its first step
 _SLICE_MARGIN_DIVISOR, _BATCH_MARGIN_DIVISOR = 4, 128
 
@@ -62,6 +62,11 @@ def add_margin(positions: range, batch_size: int, share: float = 1.0) -> range:
     margin = max(len(positions) // _SLICE_MARGIN_DIVISOR, batch_size // _BATCH_MARGIN_DIVISOR)
     margin = int(share * margin)
     return range(max(0, positions.start - margin), min(batch_size, positions.stop + margin))
+
+
+def plan_first_fetch(steps: range, cursor: int, positions: range, batch_size: int) -> Extent:
+    """Return what to fetch after a miss. A step ends only once the next ones have been read."""
+    return Extent(steps[:_MIN_LEAD_STEP_COUNT], cursor, add_margin(positions, batch_size))
 
 
 def plan_prefetch(
