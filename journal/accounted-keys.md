@@ -73,7 +73,7 @@ The profile of a padded code now takes 250 to 267 ns, and took 171 to 205 (three
 
 - **A variant beside its key** (`007` and `7`) is decided over the whole input. Refusing it only across files would have made the result depend on the split.
 - **A day against times with an offset** is refused if UTC and the cell's zone select differently. Refusing only local midnights would have left `00:30+01:00` silent.
-- **`--allow-unmatched` learns nothing**, unless earlier keys remain and no new one contains an excluded key. Otherwise one use would accept the changed keys forever, and without the exception a new series would need the option every week.
+- **`--allow-unmatched` learns nothing.** Otherwise one use would accept the changed keys forever ([unexplained-key-layouts](unexplained-key-layouts.md)).
 - **A deleted borrower's keys** are erased only if the input also has half as many rows as the largest earlier one. The sample alone takes an increment for a snapshot in a column like the state.
 - **The digests are those of formats 1 to 3**, since bundles have no plain values to hash again.
 
@@ -90,6 +90,7 @@ would give a false exclusion in 2% of weeks. One file for each week would avoid 
 | Reader 5, 2 million | 10.4 s, 1.0 GB | 4.8 s, 0.7 GB | 10.9 s, 1.1 GB | 32 MB |
 | Reader 5, 20 million | 62.0 s, 4.7 GB | 5.6 s, 1.3 GB | 13.6 s, 1.7 GB | 320 MB |
 
+With 1 million rows, 4 and 16 million given values took 12.8 and 41.4 CPU seconds and 1.1 and 3.2 GB, against 3 to 4 s and 0.5 GB without any. A file of 200,000,001 lines was refused in 2.2 s and 68 MB.
 200 million were not run. A given list is Python strings on one thread, so that many at once would need about 45 GB.
 
 | Keys, all distinct | ns a row, without exclusions | With 2 million values |

@@ -41,6 +41,9 @@ split 60 to 40 at random:
 No plain holdout was refused. A segment has spikes too, but it also shifts something else. A fill that leaves no significant spike, such as 0 in a count that is mostly 0,
 resembles dropping the incomplete rows, and can get only the warning of the stability index.
 
+A real new category in a week without missing values is still refused as a fill value. The two inputs differ only in the key's spelling, like `BIRCH` and `Not given`, so no check of counts
+separates them, and a list of words would miss the next fill value.
+
 Calendar time has no stability index, so today's date for "never delinquent" multiplied the mean score by 3.8 without a message. It now has the same checks for fills.
 A sparse column that is entirely missing stays a warning: the applicants without a bankruptcy are the same file.
 

@@ -49,7 +49,45 @@ The profile of one key takes, in ns of processor time (65,536 keys, three altern
 | Refuse every new layout | A counter that passes 9999, and a rolling window with another padding |
 | Store the exact first and last number | They are keys, and a bundle discloses none |
 
-## A new series asks once
+## A new series is no explanation
 
-`--allow-unmatched` added nothing to the profile if a new key contained an excluded one, so `MG7` beside `7` was refused every week. The option states that no key has changed, so the
-profile now takes the new keys. The exception is an input as large as a snapshot in which all keys are new in form, or repeat the lost numbers: one use must not end the exclusions of a whole column.
+Five wrong weeks remained, and each fix of a rule had produced new ones. The reason: a file renumbered to `MG1`, `MG2`, ... *is* the input of an ordinary week with a new series and a deletion. No rule about
+series can separate equal inputs. What differs is whether an excluded record can be among the new keys at all:
+
+| State | A new shape |
+|---|---|
+| An exclusion selects fewer records than before, or a value none | Is refused. Only variants, a counter and a random length explain it, because ordinary weeks need those |
+| A key column has several rows for each key, as in a panel | Likewise: no count shows that an excluded borrower has no further row |
+| Every excluded record was found, and keys are unique | Can only be a duplicate. It passes with a warning if it is a few keys, or a series of under 75% of the earlier keys |
+
+The rules for series, for stray keys and for categories among identifiers no longer apply in the first two states. We did not refuse in the third, since an integer column must be able to widen to text.
+
+The second campaign adds renumbering, blanks, 3 or 8 rows for each key, and changes in a window, in part of a panel and in duplicates. The rules were fitted on its seeds 1 and 2, and these seeds are new.
+"Before" is seed 3, after the fix for blank keys. The second campaign was not run on the earlier code.
+
+| Weeks | First campaign, before | First, seed 11 | Second, seed 12 |
+|---|---|---|---|
+| Wrong records with a new shape | 4 of 3,048 | 4 of 2,948 | 16 of 2,843 |
+| Wrong records with an earlier shape | 143 | 146 | 124 |
+| Refused snapshots, deletions, windows, panels and increments | 0 of 251 | 0 of 256 | 1 of 378 |
+| Refused such weeks in another case, padding or separator | 4 of 234 | 3 of 231 | 9 of 359 |
+| Refused first weeks of a new series | 32 of 219 | 134 of 195 | 241 of 309 |
+
+So the first campaign's count did not fall, but its cases are others: three are names that lost a letter, and one is a code cut to the length of the sentinel `UNKNOWN`, which the profile takes for an earlier shape.
+Of the 16, all of which print a warning, 15 are duplicates in the third state, and one is a truncated name. Refusing a new length of names would refuse ordinary windows. Of the 124, only 51 print the warning,
+since it needs a whole file without an earlier key or a new shape. The refused variants are new random keys in a new layout.
+
+The one refused ordinary week was an older bug. A float32 has every second integer above 2^24, so a counter that passed 16,777,216 looked rounded. The share of round keys now leaves out that expectation.
+
+## `--allow-unmatched` learns nothing
+
+For a while the option added the new shapes to the profile, so that a new series asked once. But a user who passed it once for changed keys then lost those exclusions in every later week, without a message.
+Now only `--lift-exclusion COLUMN` with the restated values replaces the profile. One restated value was rejected as a way out, since it says nothing about the others.
+
+Three other effects outlived the dataset, and were found by reading the code:
+
+| Effect | Fix |
+|---|---|
+| A column of days became one of instants for good | A time is refused while the profile has only days |
+| The sample of matched values ended the stricter check of converted exclusions | `has_unverified_exclusions` refuses each later loss |
+| An exclusion in the accepted form, like `LN4108`, missed `4108` when the export went back | The same flag, also after a job's exclusion on that dataset |

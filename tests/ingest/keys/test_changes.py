@@ -79,6 +79,10 @@ CHANGED_WEEKS = {
     "one blanked key": (NUMBERS, [[*delete_excluded_key(NUMBERS), ""]]),
     "tokens": (NUMBERS, [[*map("TK{}".format, SPARSE[:60]), *NUMBERS[60:]]]),
     "renumbered keys": (NUMBERS, [range(50_000_000, 50_000_600)]),
+    "float32 keys above 2**24": (
+        format_keys("{}", 2**24, 2**24 + 600),
+        [[number // 2 * 2 for number in range(2**24, 2**24 + 600)]],
+    ),
     "renumbered file": (NUMBERS, [format_keys("MG{}", 1, 201), NUMBERS[200:]]),
     "renumbered block": (NUMBERS, [range(50_000_001, 50_000_201), NUMBERS[200:]]),
     "renumbered copy": (NUMBERS, [NUMBERS, format_keys("MG{}", 1, 601)]),
@@ -129,6 +133,10 @@ ORDINARY_WEEKS = {
     "one more digit beside a sentinel": (
         [*range(9400, 10_000), 99_999],
         [[*range(9700, 10_300), 99_999]],
+    ),
+    "counter that passes 2**24": (
+        format_keys("{}", 2**24 - 600, 2**24),
+        [format_keys("{}", 2**24 - 100, 2**24 + 500)],
     ),
     "more addresses": (ADDRESSES[:15], [ADDRESSES[10:17]]),
     "more codes": (CODES[:60], [CODES[20:]]),

@@ -10,6 +10,7 @@ from exactring.datasets.stored_keys import ROW_BYTES, KeyProfile, KeyShape
 from exactring.ingest.keys.counters import CounterComparison, is_one_counter, summarize_shapes
 from exactring.ingest.keys.digest_tables import decode_rows, find_rows
 from exactring.ingest.keys.evidence import (
+    CHANCE_SCALE,
     ColumnEvidence,
     ContainingKey,
     LayoutEvidence,
@@ -264,11 +265,13 @@ class KeyComparison:
         if self._column.stored.type == "day" or not (self._has_identifiers and has_values):
             return None
         share = self._profile.round_share
-        excess = self._total.counts.get("round", 0) - share * self._total.counts.get("present", 0)
+        excess = (_compute_round_share(self._total) - share) * self._total.counts.get("present", 0)
         for index, item in enumerate(self._files):
-            chance = max(share, 0.1) ** len(np.unique(decode_rows(item.sample)[:, 0]))
-            is_round = _compute_round_share(item) == 1 and chance < _MAX_CHANCE
-            if is_round and 2 * excess > (1 - share) * item.counts["present"]:
+            row_count, own_share = item.counts.get("present", 0), _compute_round_share(item)
+            key_count = len(np.unique(decode_rows(item.sample)[:, 0]))
+            chance = min(max(share, 0.1) + 1 - own_share, 1) ** key_count
+            is_round = item.counts.get("round") == row_count and chance < _MAX_CHANCE
+            if is_round and 2 * excess > (own_share - share) * row_count:
                 return Change(
                     "that are all round, unlike earlier ones", item.examples["round"], index
                 )
@@ -410,4 +413,5 @@ def _count_rows(shapes: dict[int, ShapeEvidence]) -> int:
 
 
 def _compute_round_share(evidence: ColumnEvidence) -> float:
-    return evidence.counts.get("round", 0) / (evidence.counts.get("present") or 1)
+    count = evidence.counts.get("round", 0) - evidence.counts.get("chance", 0) / CHANCE_SCALE
+    return count / (evidence.counts.get("present") or 1)

@@ -16,15 +16,18 @@ from exactring.job.arrays import Int64Array
 
 MAX_AFFIX_COUNT = 64  # one more shows that the keys are free text
 MAX_LAYOUT_COUNT = 256  # likewise
+CHANCE_SCALE = 2**8 * 5 // 4  # an integer sum does not depend on the split into chunks
 _Key = TypeVar("_Key")
 _Value = TypeVar("_Value")
 
 # Of the included rows: those with a key, and those whose key is no integer, is a padded one or a
 # non-ISO date, has a time or another day in UTC, is round, or is a large float, or an inexact one,
-# or a float32 whose shortest digits are another integer than its value.
+# or a float32 whose shortest digits are another integer than its value. "chance" is CHANCE_SCALE
+# times the expected count of those that are round only because a float has them exactly.
 CountName = Literal[
-    "present", "text", "padded", "date", "time", "offset", "round", "float", "inexact", "float32"
-]
+    "present", "text", "padded", "date", "time", "offset", "round", "chance", "float", "inexact",
+    "float32",
+]  # fmt: skip
 # Selected variants, and keys of a new form that only a given value selects. Included keys that have
 # the digits of a known one, are excluded, are an excluded one with an affix, or are as above.
 ExampleName = Literal["variant", "given", "resembling", "returned", "extended", "round", "inexact"]

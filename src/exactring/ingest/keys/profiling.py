@@ -109,6 +109,7 @@ def profile_keys(
         affixes=tuple(affixes[: MAX_AFFIX_COUNT + 1].tolist()),
         sample=thin_sample(described.entries[is_included]).tobytes(),
     )
+    evidence.counts["chance"] = _count_chance_floats(described.numbers, row_counts * is_included)
     has_value = matches.selected.get(VALUES) if matches else None
     if column.stored.profile and matches and has_value is not None:
         has_few = has_few_affixes(profile)
@@ -140,6 +141,15 @@ def profile_keys(
                 column, keys, described, is_included, is_resembling, ~has_known_affix
             )
     return evidence
+
+
+def _count_chance_floats(numbers: Int64Array, row_counts: Int64Array) -> int:
+    """A float32 has half of the integers just above 2**24, of which four in five end in no 0."""
+    count = 0
+    for limit in 2**24, 2**53:
+        indices = np.flatnonzero((numbers > limit) & (numbers < limit << 8))
+        count += int(row_counts[indices] @ (2**8 >> np.frexp(numbers[indices] // limit)[1]))
+    return count
 
 
 def _match_new_text(profile: KeyProfile, text_shapes: Int64Array, alphabets: Int64Array) -> Mask:
