@@ -5,6 +5,8 @@ import math
 import re
 from collections.abc import Iterator
 
+import numpy as np
+
 from exactring.ingest.values.date_patterns import NAMES_BY_DIRECTIVE
 from exactring.ingest.values.dates import (
     QUARTER_SPELLINGS,
@@ -44,6 +46,7 @@ _DIRECTIVES_BY_DIGIT_COUNT = {
     8: ["%Y%m%d", "%d%m%Y", "%m%d%Y"],
 }
 _MAX_CANDIDATE_COUNT = 1000
+PLAUSIBLE_YEARS = range(1900, 2100)
 
 
 def find_date_formats(values: list[str]) -> list[str]:
@@ -51,13 +54,21 @@ def find_date_formats(values: list[str]) -> list[str]:
 
     def is_match(date_format: str) -> bool:
         rules = DateRules((date_format,), STRPTIME_EARLIEST_YEAR)
-        return all(math.isfinite(parse_date(text, rules)) for text in values)
+        return all(_is_plausible_date(text, rules) for text in values)
 
     if not values:
         return []
     candidates = ((item + time_format for time_format in _TIME_FORMATS) for item in _DATE_FORMATS)
     usual = [found for items in candidates if (found := next(filter(is_match, items), None))]
     return usual or list(filter(is_match, _derive_formats(values[0])))
+
+
+def _is_plausible_date(text: str, rules: DateRules) -> bool:
+    """A spreadsheet's day number 43831 is not April 3831."""
+    is_date = math.isfinite(seconds := parse_date(text, rules))
+    if not (is_date and text.isdecimal()):
+        return is_date
+    return np.datetime64(int(seconds), "s").item().year in (*PLAUSIBLE_YEARS, 9999)
 
 
 def _derive_formats(text: str) -> Iterator[str]:

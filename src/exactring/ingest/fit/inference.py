@@ -14,6 +14,7 @@ import pyarrow.compute as pc
 from numpy.typing import NDArray
 
 from exactring.datasets.manifest import ColumnKind, ValueRules
+from exactring.ingest.fit.date_formats import PLAUSIBLE_YEARS
 from exactring.ingest.sources.chunk import Mask, convert_to_mask, convert_to_numpy
 from exactring.ingest.values.dates import (
     PACKED_DATE_PATTERN,
@@ -57,7 +58,6 @@ _DURATION = (
 )
 _MAGNITUDES = {"k", "m", "mm", "mn", "mio", "b", "bn", "cr", "dr"}
 _MAX_LENGTH = 64
-_PLAUSIBLE_YEARS = range(1900, 2100)
 _MIN_MONTH_COUNT = 3
 _MIN_SHORT_PERIOD_COUNT = 9  # fewer may be bands, like 01-05 and 06-10
 _MIN_QUANTITY_COUNT = 16  # fewer distinct quantities, like "36 months", work well as categories
@@ -316,7 +316,7 @@ def _remove_amounts(texts: pa.Array, is_date: Mask, formats: tuple[str, ...]) ->
     years = seconds.astype("datetime64[s]").astype("datetime64[Y]").astype(np.int64) + 1970
     is_date, lacks_zero = is_date.copy(), np.zeros_like(is_date)
     lacks_zero[rows] = [any(lacks_leading_zero(text, item) for item in formats) for text in numbers]
-    is_date[rows] = np.isin(years, _PLAUSIBLE_YEARS) | ((years == 9999) & ~lacks_zero[rows])
+    is_date[rows] = np.isin(years, PLAUSIBLE_YEARS) | ((years == 9999) & ~lacks_zero[rows])
     return is_date, lacks_zero & is_date
 
 
