@@ -42,6 +42,7 @@ WARM_UP_STEP_COUNT = 40
 # As standard deviations of the logarithm of a machine's speed.
 SPEED_SPREAD, SPEED_JITTER = 0.12, 0.10
 SPEED_DRIFT_STEP_COUNT = 100
+IDLE_NETWORK_SHARE = 0.25  # the end of a step
 context = multiprocessing.get_context("fork")
 
 
@@ -111,7 +112,9 @@ def run_worker(arguments, directory, rank, slices, ports, barrier, results) -> N
         samples = schedule.select_samples(step, cursor)
         window.read_batch(samples.get_indices(*edges))
         cursor, own_s = samples.next_cursor, own_s + time.thread_time() - read_at_s
-        time.sleep(arguments.batch / arguments.rate)
+        time.sleep((1 - IDLE_NETWORK_SHARE) * arguments.batch / arguments.rate)
+        prefetcher.notify_idle_network()
+        time.sleep(IDLE_NETWORK_SHARE * arguments.batch / arguments.rate)
     results.put((waits_s, time.process_time() - start_s - own_s, own_s, sum(received_sizes)))
     barrier.wait()
 

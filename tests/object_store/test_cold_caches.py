@@ -4,12 +4,14 @@ import threading
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from exactring import api
 from exactring.audit.run_settings import load_job_or_bundle
 from exactring.cluster.protocol import Member
 from exactring.cluster.worker.cancellation import Cancellation
-from exactring.cluster.worker.pages.page_exchange import Peers
+from exactring.cluster.worker.pages import page_prefetch, page_windows
+from exactring.cluster.worker.pages.page_exchange import PageExchange, Peers
 from exactring.cluster.worker.pages.page_prefetch import PagePrefetcher
 from exactring.data.synthetic_files import write_synthetic_loans
 from exactring.datasets.shard_cache import ShardCache
@@ -84,3 +86,37 @@ def test_interval_requests_the_next_step_ahead_and_survives_faults(stored, monke
     pages.load_step(3, 128)
     np.invert(pages._table.pages, out=pages._table.pages)
     assert_step_records(pages, stored, 3)
+
+
+def test_bulk_slices_fetch_few_unused_pages_and_only_while_the_network_is_idle(
+    stored, monkeypatch, tmp_path
+):
+    stored[0].configure_clients(monkeypatch)
+    monkeypatch.setattr(page_windows, "MAX_MARGIN_RECORD_COUNT", 0)
+    monkeypatch.setattr(page_prefetch, "_PERMIT_TIMEOUT_S", 60)
+    job = replace(stored[1], steps=40, global_batch_size=4096)
+    schedule, page_counts, fill_rows = Schedule(job), [], PageExchange.fill_rows
+    monkeypatch.setattr(
+        PageExchange, "fill_rows", lambda *x: page_counts.append(len(x[2])) or fill_rows(*x)
+    )
+    prefetcher = PagePrefetcher(job, schedule, LOCATION, tmp_path, None)
+    peers = Peers([Member("machine", "127.0.0.1", 0, 1, True)], 0, None, Cancellation())
+    prefetcher.begin_generation(peers)
+    cursor = used_count = 0
+    try:
+        for step in range(1, job.steps + 1):
+            positions = range(1000 + 20 * (step % 5), 3000 + 20 * (step % 3))
+            window = prefetcher.wait_for_slice(step, cursor, positions)
+            samples = schedule.select_samples(step, cursor)
+            indices = samples.get_indices(positions.start, positions.stop)
+            assert_batches_equal(window.read_batch(indices), stored[2].read_batch(indices))
+            used_count += len(np.unique(indices >> window.cache.reader.layout.page_shift))
+            cursor = samples.next_cursor
+            if step == 1:
+                with pytest.raises(TimeoutError):
+                    prefetcher._streams[True].prefetch.future.result(0.2)
+                prefetcher.notify_idle_network()
+                prefetcher._streams[True].prefetch.future.result(30)
+    finally:
+        peers.cancellation.cancel()
+    assert sum(page_counts) < 1.05 * used_count

@@ -23,6 +23,7 @@ from exactring.cluster.network.chunk_transfer import receive_request
 from exactring.cluster.protocol import Member
 from exactring.cluster.settings import DEFAULT_FAILURE_TIMEOUT_S, RunOptions
 from exactring.cluster.worker.cancellation import Cancellation
+from exactring.cluster.worker.pages import page_windows
 from exactring.cluster.worker.pages.page_exchange import Peers, assign_shards
 from exactring.cluster.worker.pages.page_prefetch import PagePrefetcher
 from exactring.data.synthetic_files import write_synthetic_loans
@@ -390,7 +391,11 @@ def test_a_machine_that_alone_cannot_read_the_store_is_blamed(
 
 @requires_s3
 @pytest.mark.parametrize("seed", range(3))
-def test_windows_follow_any_slices_and_steps(server, directory, tmp_path, seed):
+@pytest.mark.parametrize("max_margin", [0, 4096], ids=["bulk", "margins"])
+def test_windows_follow_any_slices_and_steps(
+    server, directory, tmp_path, monkeypatch, seed, max_margin
+):
+    monkeypatch.setattr(page_windows, "MAX_MARGIN_RECORD_COUNT", max_margin)
     job = load_job_or_bundle(write_job(tmp_path / "job.toml", directory / "dataset", 300))[0]
     schedule, source = Schedule(job), open_source(job, directory / "dataset")
     generator, endpoints, prefetchers = random.Random(seed), [], []
@@ -418,6 +423,8 @@ def test_windows_follow_any_slices_and_steps(server, directory, tmp_path, seed):
             records = schedule.select_samples(step, cursor).get_indices(start, positions.stop)
             window = prefetchers[0].wait_for_slice(step, cursor, positions)
             assert_batches_equal(window.read_batch(records), source.read_batch(records))
+            if step % 3:
+                prefetchers[0].notify_idle_network()
         cancellation.cancel()
     for endpoint in endpoints:
         endpoint.close()

@@ -96,6 +96,9 @@ class RingWorker:
         slices[self.computing_ranks] = [*itertools.pairwise(self.slice_edges.get(step, even_edges))]
         return decode_assignment(self.assigner.add_checks(slices)[self.rank])
 
+    def notify_idle_network(self):
+        pass
+
     def open_slice(self, step, cursor, positions, is_own):
         return lambda indices: self.source.read_batch(indices, self.pool.get_thread_state_address())
 

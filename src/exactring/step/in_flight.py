@@ -6,6 +6,7 @@ are final already. That pass is speculative: its results and errors count only o
 
 import threading
 import time
+from collections.abc import Callable
 from concurrent.futures import Future
 from typing import NamedTuple
 
@@ -37,6 +38,7 @@ class InFlightStep:
         self.records = StepRecords()
         self.forward_pass: Future[None] | None = None  # if it runs beside the step before
         self.check: Future[None] | None = None  # if this worker recomputes other positions
+        self.on_final_weights: Callable[[], None] = lambda: None
         self.forward_time_s = 0.0  # without the waits for weights
         self._changed = threading.Condition(threading.Lock())
         self._final_unit_count, self._is_cancelled = 0, False
@@ -57,6 +59,8 @@ class InFlightStep:
         with self._changed:
             self._final_unit_count = max(self._final_unit_count, stop_unit)
             self._changed.notify()
+        if stop_unit == ALL_UNITS:
+            self.on_final_weights()
 
     def cancel(self) -> None:
         with self._changed:

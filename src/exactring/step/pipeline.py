@@ -27,6 +27,9 @@ class SliceSource(Protocol):
     def open_slice(self, step: int, cursor: int, positions: range, is_own: bool) -> ReadRecords:
         """cursor is the data cursor after the step before. is_own is false for a recomputation."""
 
+    def notify_idle_network(self) -> None:
+        """A step's weights have all arrived, and its sums leave only after its backward pass."""
+
 
 class StepResult(NamedTuple):
     """The same on every worker."""
@@ -157,6 +160,7 @@ class StepPipeline:
         # A step's row request leaves with the first frames of the step before.
         if self._context.fetches_rows and number < self._last_step and step.has_records:
             self._start_reading(number + 1, step.slices.own.samples.next_cursor)
+        step.on_final_weights = self._source.notify_idle_network
         step.forward_pass = self._start_pass(step.run_forward_pass)
         self._start_check(step)
         return step

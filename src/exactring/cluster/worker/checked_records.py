@@ -54,6 +54,9 @@ class CheckedRecords:
     def open_slice(self, step: int, cursor: int, positions: range, is_own: bool) -> ReadRecords:
         return functools.partial(self._read_records, step, cursor, positions)
 
+    def notify_idle_network(self) -> None:
+        """It prefetches nothing."""
+
     def _read_records(self, step: int, cursor: int, positions: range, indices: Int64Array) -> Batch:
         if self._engine.source is not None:
             try:

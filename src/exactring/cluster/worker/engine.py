@@ -11,6 +11,7 @@ from exactring.cluster.client import CoordinatorClient, UnavailableError
 from exactring.cluster.protocol import Plan
 from exactring.cluster.settings import WorkerSettings
 from exactring.cluster.worker.pages.page_prefetch import PagePrefetcher
+from exactring.cluster.worker.pages.page_windows import Window
 from exactring.cluster.worker.resources import Resources
 from exactring.cluster.worker.state.loading import ChunksUnavailableError
 from exactring.datasets.bitmaps import Bitmaps
@@ -56,11 +57,17 @@ class Engine(NamedTuple):
                 )
         return functools.partial(_read_records, self.resources, source)
 
+    def notify_idle_network(self) -> None:
+        if isinstance(self.source, PagePrefetcher):
+            self.source.notify_idle_network()
+
 
 def _read_records(resources: Resources, source: RecordSource | None, indices: Int64Array) -> Batch:
     assert source is not None
     pool, parts = resources.pool, []
     size = _RECORDS_PER_READ_AND_THREAD * pool.thread_count
+    if isinstance(source, Window):  # it is in memory
+        size = max(size, len(indices))
     for start in range(0, len(indices), size):
         with resources.watchdog.watch_operation():
             failpoints.hit("data.read")

@@ -114,6 +114,11 @@ class PageExchange:
         groups = [rows[part] for _, part in self.cache.split_pages(table.page_numbers[rows])]
         list(self._executor.map(partial(self._load_rows, table), groups))
 
+    def split_by_source(self, table: PageTable, rows: Int64Array, count: int) -> list[Int64Array]:
+        """Cut rows into count parts, which together need no more requests than rows does."""
+        sources = self._sources[table.page_numbers[rows] // self.cache.shard_page_count]
+        return [rows.compress(sources % count == index) for index in range(count)]
+
     def locate_shards(self) -> list[set[int]]:
         """Ask which shards each machine has, and choose their sources again."""
         inventories = list(self._executor.map(self.list_shards, range(len(self.addresses))))

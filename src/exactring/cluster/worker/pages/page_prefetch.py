@@ -7,6 +7,7 @@ import time
 from collections.abc import Callable, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 from typing import NamedTuple, TypeVar
 
@@ -19,6 +20,7 @@ from exactring.cluster.worker.pages.page_windows import (
     Window,
     allocate_window,
     copy_known_pages,
+    is_bulk_slice,
     plan_first_fetch,
     plan_prefetch,
 )
@@ -36,6 +38,8 @@ from exactring.transport.endpoint import TlsContexts
 _REQUEST_THREAD_COUNT = 8
 _CANCELLATION_POLL_INTERVAL_S = 0.1
 _OPEN_TIMEOUT_S = 10.0
+_PERMIT_TIMEOUT_S = 1.0
+_MAX_PART_COUNT = 64
 _DIAGNOSIS_LIFETIME_S = 15.0  # it is repeated while the problem lasts
 
 Result = TypeVar("Result")
@@ -51,8 +55,8 @@ class _Generation:
         self.peers, self._access, self._client = peers, access, client
         self._addresses = list(peers.choose_servers().values())[1:]
         client.retain_peers(self._addresses)
-        # One for a prefetch and one for a step that waits. Starting a thread would block the step.
-        self.fetch_threads = ThreadPoolExecutor(2, "windows")
+        # For two prefetches and a step that waits. Starting a thread would block the step.
+        self.fetch_threads = ThreadPoolExecutor(3, "windows")
         self.store_error: str | None = None  # with which the last attempt to fetch failed
         self.store_problem: str | None = None
         self.diagnosed_at_s = 0.0
@@ -100,6 +104,7 @@ class _Generation:
 class _Fetch(NamedTuple):
     extent: Extent
     future: Future[Window]
+    permits: threading.Semaphore  # each lets a paced fetch request one part of its pages
 
 
 class _Stream:
@@ -111,6 +116,16 @@ class _Stream:
 
     def find_window(self, step: int, positions: range) -> Window | None:
         return next((w for w in self.windows if w.extent.has_slice(step, positions)), None)
+
+    def has_most_positions(self, step: int, positions: range) -> bool:
+        extents = (window.extent for window in self.windows if step in window.extent.steps)
+        return any(2 * item.count_common_positions(positions) > len(positions) for item in extents)
+
+    def detach_prefetch(self) -> None:
+        """Forget the prefetch, and let it finish without pacing."""
+        if fetch := self.prefetch:
+            fetch.permits.release(_MAX_PART_COUNT)
+        self.prefetch = None
 
     def add_window(self, window: Window) -> None:
         """Replace the window that it widens, or append it."""
@@ -180,7 +195,7 @@ class PagePrefetcher:
         delay_s = min(refill_delay_s, self._refill_due_at_s - now_s)
         self._generation = _Generation(peers, self._access, self._get_client(peers.tls), delay_s)
         for stream in self._streams.values():
-            stream.prefetch = None
+            stream.detach_prefetch()
 
     def discard_memory(self) -> None:
         """Between generations, drop the pages and their hashes, which may have a flipped bit."""
@@ -204,17 +219,25 @@ class PagePrefetcher:
         It waits through an outage of the store, and raises CancelledError if the generation ends.
         """
         assert self._generation is not None
-        stream = self._streams[is_own]
+        stream, batch_size = self._streams[is_own], self._job.global_batch_size
+        is_bulk = is_bulk_slice(positions, batch_size)
         with self._window_lock:
             if not is_own and (window := self._streams[True].find_window(step, positions)):
                 return window
             fetch, window = stream.prefetch, stream.find_window(step, positions)
-            is_needed = fetch and not window and fetch.extent.has_slice(step, positions)
-            if fetch and (is_needed or fetch.future.done()):
-                stream.prefetch = None
+            is_useful = fetch and (
+                step >= fetch.extent.steps.start
+                if is_bulk
+                else fetch.extent.has_slice(step, positions)
+            )
+            if fetch and ((is_useful and not window) or fetch.future.done()):
+                stream.detach_prefetch()
                 stream.add_window(self._generation.wait_for_result(fetch.future))
                 window = window or stream.find_window(step, positions)
-            if window is None:
+            if window is None and is_bulk and stream.has_most_positions(step, positions):
+                fetch = self._start_fetch(Extent(range(step, step + 1), cursor, positions))
+                window = self._generation.wait_for_result(fetch.future)
+            elif window is None:
                 # At a cold start, each page may cost a request to the store.
                 last_step = self._job.steps if stream.windows else step
                 fetch = self._restart_stream(stream, range(step, last_step + 1), cursor, positions)
@@ -223,12 +246,17 @@ class PagePrefetcher:
             if not (stream.windows and stream.windows[0].extent.steps.start <= step + 1):
                 stream.windows = [window]
             if stream.prefetch is None:
-                job = self._job
-                extent = plan_prefetch(
-                    stream.windows, step, positions, job.global_batch_size, job.steps
-                )
-                stream.prefetch = self._start_fetch(extent) if extent else None
+                extent = plan_prefetch(stream.windows, step, positions, batch_size, self._job.steps)
+                if extent:
+                    part_count = min(max(1, extent.steps.start - step - 1), _MAX_PART_COUNT)
+                    stream.prefetch = self._start_fetch(extent, part_count if is_bulk else None)
             return window
+
+    def notify_idle_network(self) -> None:
+        """Let each paced prefetch request its next part. Any thread may call it, once a step."""
+        for stream in self._streams.values():
+            if fetch := stream.prefetch:
+                fetch.permits.release()
 
     def serve_request(self, connection: Connection, request: PageRequest | DatasetRequest) -> None:
         if generation := self._get_live_generation():
@@ -244,26 +272,32 @@ class PagePrefetcher:
         """Begin again with a short window: the next step would wait while a long one is widened."""
         extent = plan_first_fetch(steps, cursor, positions, self._job.global_batch_size)
         fetch = self._start_fetch(extent)
-        stream.windows, stream.prefetch = [], None
+        stream.windows = []
+        stream.detach_prefetch()
         return fetch
 
-    def _start_fetch(self, extent: Extent) -> _Fetch:
+    def _start_fetch(self, extent: Extent, part_count: int | None = None) -> _Fetch:
+        """With a part_count, the fetch is paced: each part waits for notify_idle_network."""
         generation, steps = self._generation, extent.steps
+        permits = threading.Semaphore(part_count is None)
         assert generation is not None
         windows = [window for stream in self._streams.values() for window in stream.windows]
         known = [window for window in windows if steps.start in window.extent.steps]
 
         def fetch_window() -> Window:
             exchange = generation.exchange.result()
-            start_s = time.monotonic()
+            permits.acquire(timeout=_PERMIT_TIMEOUT_S)
             window = allocate_window(self._schedule, exchange.cache, extent)
-            rows = copy_known_pages(window.table, known)
-            generation.retry_until_available(lambda: exchange.fill_rows(window.table, rows))
-            step_count = len(window.extent.steps)
-            tracing.record_span("pages", start_s, step_count=step_count, page_count=len(rows))
+            table, step_count = window.table, len(window.extent.steps)
+            parts = exchange.split_by_source(table, copy_known_pages(table, known), part_count or 1)
+            for index, rows in enumerate(parts):
+                if index:
+                    permits.acquire(timeout=_PERMIT_TIMEOUT_S)
+                with tracing.trace_block("pages", step_count=step_count, page_count=len(rows)):
+                    generation.retry_until_available(partial(exchange.fill_rows, table, rows))
             return window
 
-        return _Fetch(extent, generation.fetch_threads.submit(fetch_window))
+        return _Fetch(extent, generation.fetch_threads.submit(fetch_window), permits)
 
     def _get_client(self, tls: TlsContexts | None) -> PageClient:
         self._client = self._client or PageClient(tls)

@@ -3,6 +3,9 @@
 The samples of all steps are known in advance, but a worker's positions in the batch follow the
 measured speeds. So a window has the pages of some steps at the current positions plus a margin,
 and is widened in the background when the slice comes close to its edge.
+
+The margin of a *bulk* slice would take much of the network. Its windows have none, and each step
+fetches the pages that its window lacks (journal/bulk-pages.md).
 """
 
 from collections.abc import Sequence
@@ -24,6 +27,7 @@ _MAX_WINDOW_STEP_COUNT = 64
 _WINDOW_GROWTH = 4  # the first window is short, because training waits for it
 _MIN_LEAD_STEP_COUNT = 3  # by which a fetch starts before its first step
 _SLICE_MARGIN_DIVISOR, _BATCH_MARGIN_DIVISOR = 4, 128
+MAX_MARGIN_RECORD_COUNT = 4096
 
 
 class Extent(NamedTuple):
@@ -34,6 +38,10 @@ class Extent(NamedTuple):
     def has_slice(self, step: int, positions: range) -> bool:
         start, stop = self.positions.start, self.positions.stop
         return step in self.steps and start <= positions.start and positions.stop <= stop
+
+    def count_common_positions(self, positions: range) -> int:
+        own = self.positions
+        return len(range(max(own.start, positions.start), min(own.stop, positions.stop)))
 
 
 class Window(NamedTuple):
@@ -57,10 +65,19 @@ class Window(NamedTuple):
             raise CorruptionError("a prefetched dataset page changed in memory") from error
 
 
+def is_bulk_slice(positions: range, batch_size: int) -> bool:
+    return _compute_margin(positions, batch_size) > MAX_MARGIN_RECORD_COUNT
+
+
+def _compute_margin(positions: range, batch_size: int) -> int:
+    return max(len(positions) // _SLICE_MARGIN_DIVISOR, batch_size // _BATCH_MARGIN_DIVISOR)
+
+
 def add_margin(positions: range, batch_size: int, share: float = 1.0) -> range:
     """Return positions with that share of the margin on both sides."""
-    margin = max(len(positions) // _SLICE_MARGIN_DIVISOR, batch_size // _BATCH_MARGIN_DIVISOR)
-    margin = int(share * margin)
+    if is_bulk_slice(positions, batch_size):
+        return positions
+    margin = int(share * _compute_margin(positions, batch_size))
     return range(max(0, positions.start - margin), min(batch_size, positions.stop + margin))
 
 
@@ -73,6 +90,10 @@ def plan_prefetch(
     windows: Sequence[Window], step: int, positions: range, batch_size: int, last_step: int
 ) -> Extent | None:
     """Return what to fetch next, if anything. windows are in order, and start by step + 1."""
+    steps, cursor = windows[-1].extent.steps, windows[-1].next_cursors[-1]
+    if is_bulk_slice(positions, batch_size):  # it is fetched during the steps of the last window
+        next_steps = range(steps.stop, last_step + 1)[: min(len(steps) + 1, _MAX_WINDOW_STEP_COUNT)]
+        return Extent(next_steps, cursor, positions) if next_steps and step >= steps.start else None
     widened, required = add_margin(positions, batch_size), add_margin(positions, batch_size, 0.5)
     for window in windows:
         extent, first_step = window.extent, max(step + 1, window.extent.steps.start)
@@ -80,12 +101,11 @@ def plan_prefetch(
         if is_near and not extent.has_slice(first_step, required):
             cursor = [extent.cursor, *window.next_cursors][first_step - extent.steps.start]
             return Extent(range(first_step, extent.steps.stop), cursor, widened)
-    steps = windows[-1].extent.steps
     if steps.stop > min(last_step, step + max(_MIN_LEAD_STEP_COUNT, len(steps) // 2)):
         return None
     step_count = min(_WINDOW_GROWTH * max(len(steps), len(windows)), _MAX_WINDOW_STEP_COUNT)
     next_steps = range(steps.stop, min(steps.stop + step_count, last_step + 1))
-    return Extent(next_steps, windows[-1].next_cursors[-1], widened)
+    return Extent(next_steps, cursor, widened)
 
 
 def allocate_window(schedule: Schedule, cache: ShardCache, extent: Extent) -> Window:
