@@ -11,6 +11,7 @@ from exactring.cluster.capacity import (
     find_cheapest_hardware,
     find_fewer_machines,
 )
+from exactring.cluster.sizing import estimate_step_ns
 from exactring.datasets.source import open_source
 from exactring.errors import InputError
 from exactring.job.layout import STATE_BYTES_PER_VALUE, Layout
@@ -27,15 +28,16 @@ HARDWARE = Hardware(worker_count=16, machine_count=16)
 NETWORK = {"bandwidth_bytes_per_s": 135e6, "latency_s": 1e-3}
 
 
-def build_weekly_job(batch_size):
+def build_weekly_job(batch_size, numerics_version=2, **options):
     cardinalities = 50, 200, 1000, 5000, 20_000, 10**5, 5 * 10**5, 15 * 10**5
     return build_job(
-        numerics_version=2,
+        numerics_version=numerics_version,
         global_batch_size=batch_size,
         record_count=2 * 10**9,
         numeric_column_count=40,
         categorical_cardinalities=(*cardinalities, 3 * 10**6, 5 * 10**6, 8 * 10**6),
         hidden_sizes=(2048, 2048, 2048, 512),
+        **options,
     )
 
 
@@ -125,6 +127,35 @@ def test_predictions_are_within_one_and_a_half_times_the_measured_steps(
         **NETWORK,
     )
     assert 1 / 1.5 < capacity.predicted_step_seconds / measured_s < 1.5
+
+
+@pytest.mark.parametrize(
+    ("batch_size", "numerics_version", "measured_s"), [(1 << 20, 2, 0.465), (1 << 21, 3, 0.434)]
+)
+def test_default_step_on_64_machines_is_predicted_within_a_fifth(
+    batch_size, numerics_version, measured_s
+):
+    hardware = {"machine_count": 64, "worker_count": 64, "thread_count": 8, **NETWORK}
+    job = build_weekly_job(batch_size, numerics_version)
+    capacity = estimate(job, recompute_fraction=1, **hardware)
+    assert capacity.predicted_step_seconds == pytest.approx(measured_s, rel=0.2)
+
+
+def test_every_holder_pays_for_muon():
+    muon, adamw = (
+        build_weekly_job(65_536, 3, optimizer={"algorithm": name}) for name in ("muon", "adamw")
+    )
+    hardware = {"worker_count": 1, "machine_count": 3}
+    added_s = estimate(muon, **hardware).other_compute_seconds
+    added_s -= estimate(adamw, **hardware).other_compute_seconds
+    assert added_s == pytest.approx(3 * 0.14, rel=0.2)  # journal/muon.md
+    assert estimate_step_ns(muon) - estimate_step_ns(adamw) == pytest.approx(0.14e9, rel=0.2)
+
+
+def test_step_time_under_forward_sampling_counts_only_the_chosen_records():
+    job = build_weekly_job(1 << 21, 3)
+    measured_ns = 9600  # for each record of the batch; journal/forward-sampling.md
+    assert 1 < estimate_step_ns(job) / job.global_batch_size / measured_ns < 1.5
 
 
 def test_fewer_machines_are_named_only_if_they_are_as_fast():

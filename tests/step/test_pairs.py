@@ -50,8 +50,8 @@ def test_a_pair_gets_the_share_of_its_slower_machine():
     assert sizes[::2] == pytest.approx([20_000, 10_000, 20_000], rel=0.03)
 
 
-def plan_weekly_job(batch_size, machine_count, **options):
-    job = build_job(get_workload("weekly", batch_size))
+def plan_weekly_job(batch_size, machine_count, numerics_version=2, **options):
+    job = build_job(get_workload("weekly", batch_size), numerics_version=numerics_version)
     plan = build_remote_plan(Layout(job), machine_count, **options)
     return plan._replace(recompute_fraction=1), job, Layout(job)
 
@@ -83,3 +83,11 @@ def test_pairs_are_chosen_where_sums_limit_the_step(
 ):
     arguments = plan_weekly_job(batch_size, machine_count, machine_size=machine_size)
     assert choose_step_tiling(*arguments).is_paired == is_paired
+
+
+@pytest.mark.parametrize("machine_count", [64, 63, 62, 60])
+@pytest.mark.parametrize(("batch_size", "numerics_version"), [(1 << 21, 3), (1 << 20, 2)])
+def test_weekly_job_uses_pairs_also_after_crashes(batch_size, numerics_version, machine_count):
+    """Pairs were the faster mode for both jobs on 64 machines of 8 cores."""
+    arguments = plan_weekly_job(batch_size, machine_count, numerics_version)
+    assert choose_step_tiling(*arguments).is_paired

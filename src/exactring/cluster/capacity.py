@@ -11,6 +11,7 @@ from msgspec import Struct
 
 from exactring.cluster.control.copies.spare_saves import count_spare_copies
 from exactring.cluster.settings import RunOptions
+from exactring.cluster.sizing import count_muon_weights
 from exactring.errors import InputError
 from exactring.job.layout import STATE_BYTES_PER_VALUE, Layout
 from exactring.job.spec import Job
@@ -30,6 +31,7 @@ from exactring.step.factors.tiling import (
     choose_factor_replicated_chunks,
     describe_cluster,
     estimate_cost,
+    estimate_sum_delay_ns,
 )
 from exactring.step.factors.traffic import PACKED_DIFFERENCE_BYTES, PACKED_SUM_BYTES
 from exactring.step.pairs import choose_step_tiling, count_backward_rows
@@ -46,6 +48,7 @@ _FACTOR_S = 0.7e-9
 _DENSE_DIFFERENCE_S = 0.8e-9  # on every worker
 _DENSE_WEIGHT_S = 0.4e-9  # every worker reads all weights, however few samples it has
 _DENSE_UPDATE_S = 3e-9  # every holder: optimizer, and its share of the hash
+_MUON_UPDATE_S = 12e-9  # in addition
 _EMBEDDING_SAMPLE_S = 5e-9  # look-up and gradient, per sample
 _EMBEDDING_UPDATE_S = 25e-9
 _WORKER_STEP_S = 3e-3  # the interpreter's share of a step
@@ -138,7 +141,8 @@ def estimate_capacity(job: Job, layout: Layout, hardware: Hardware) -> Capacity:
     bandwidth = hardware.bandwidth_bytes_per_s or math.inf
     transfer_s, latency_s = sent_bytes / bandwidth, hop_count * hardware.latency_s
     # The busiest machine or link sets the time on the wire, for part of which the cores work.
-    wire_s = max(network_s, (other_bytes + sum(load.limiting_bytes for load in loads)) / bandwidth)
+    wire_s = (other_bytes + sum(load.limiting_bytes for load in loads)) / bandwidth
+    wire_s = max(network_s, wire_s + estimate_sum_delay_ns(cluster, tiling, 1e9 / bandwidth) / 1e9)
     compute_s = gemm_s + (1 + fraction) * forward_s * _GEMM_OVERHEAD_SHARE + other_s
     # The transfers overlap with the backward GEMMs, or else with the next forward pass.
     idle_s, is_paired = wire_s - network_s, tiling.tiling.is_paired
@@ -357,9 +361,8 @@ def _estimate_other_compute_s(
     total_s = hardware.worker_count * (worker_s + dense_count * _DENSE_WEIGHT_S)
     total_s += hardware.worker_count * dense_count * _DENSE_DIFFERENCE_S
     touched_count *= estimate_backward_share(job)
-    total_s += hardware.copy_count * (
-        dense_count * _DENSE_UPDATE_S + touched_count * _EMBEDDING_UPDATE_S
-    )
+    update_s = dense_count * _DENSE_UPDATE_S + count_muon_weights(job, layout) * _MUON_UPDATE_S
+    total_s += hardware.copy_count * (update_s + touched_count * _EMBEDDING_UPDATE_S)
     sample_s = estimate_forward_share(job) * sum(job.model.embedding_sizes) * _EMBEDDING_SAMPLE_S
     sample_s += _PILOT_SAMPLE_S * bool(job.optimizer.forward_sampling)
     total_s += job.global_batch_size * (1 + hardware.recompute_fraction) * sample_s

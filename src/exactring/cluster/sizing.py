@@ -5,6 +5,8 @@ journal/parallel-audit.md has the measurements behind the constants.
 
 from exactring.job.layout import STATE_BYTES_PER_VALUE, Layout
 from exactring.job.spec import Job
+from exactring.numerics.model.gradients.keep_probability import estimate_forward_share
+from exactring.numerics.optimizers.tensor_rates import uses_muon
 
 _USABLE_MEMORY_SHARE = 0.85
 _PROCESS_BYTES = 200 << 20
@@ -16,14 +18,26 @@ _NOMINAL_MACHINE_COUNT, _NOMINAL_CORE_COUNT = 16, 8
 RING_STEP_FLOOR_S, _RING_EFFICIENCY = 0.1, 0.6
 # A step's processor time: per multiplication, per dense weight, and per input of a sample.
 _PRODUCT_NS, _UPDATE_NS, _INPUT_NS = 0.004, 3, 3
+_MUON_NS = 12  # per weight, in addition
+_PILOT_COLUMN_NS = 5  # to read and score a record under forward sampling
 _MIN_THREAD_STEP_NS = 1_000_000  # with less work, waking a thread costs more than it saves
 
 
 def estimate_step_ns(job: Job) -> float:
     """Return the processor time of one step."""
     layout = Layout(job)
-    sample_ns = 2 * _PRODUCT_NS * layout.dense_parameter_count + _INPUT_NS * layout.input_size
-    return job.global_batch_size * sample_ns + _UPDATE_NS * layout.dense_parameter_count
+    pass_ns, input_ns = _PRODUCT_NS * layout.dense_parameter_count, _INPUT_NS * layout.input_size
+    sample_ns = 2 * pass_ns + input_ns
+    if job.optimizer.forward_sampling:  # nearly all chosen records also run backward
+        sample_ns = estimate_forward_share(job) * (3 * pass_ns + input_ns)
+        sample_ns += _PILOT_COLUMN_NS * job.data.column_count
+    update_ns = _UPDATE_NS * layout.dense_parameter_count
+    update_ns += _MUON_NS * count_muon_weights(job, layout)
+    return job.global_batch_size * sample_ns + update_ns
+
+
+def count_muon_weights(job: Job, layout: Layout) -> int:
+    return sum(t.row_count * t.column_count for t in layout.tensors if uses_muon(job, t))
 
 
 def count_useful_threads(job: Job) -> int:

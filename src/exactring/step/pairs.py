@@ -21,6 +21,7 @@ from exactring.step.factors.tiling import (
     choose_tiling,
     describe_cluster,
     estimate_cost,
+    estimate_sum_delay_ns,
 )
 
 _MAX_IMBALANCE = 2 * CHUNK_VALUE_COUNT  # between the halves, at any point of the chunk order
@@ -58,9 +59,11 @@ def are_pairs_faster(plan: RingPlan, job: Job, layout: Layout) -> bool:
     pass_ns = (forward_count + row_count) * layout.dense_parameter_count * PRODUCT_NS
     paired_ns = pass_ns / np.minimum.reduceat(thread_counts, starts).sum()
     paired_ns *= 1 if cluster.is_one_host or pair_count == 1 else _SLOWER_MACHINE_FACTOR
-    paired_ns += estimate_cost(layout, cluster, row_count, cut_halves(plan, layout)).time_ns
+    paired_cost = estimate_cost(layout, cluster, row_count, cut_halves(plan, layout))
     cost, slice_ns = choose_tiling(layout, cluster, row_count), pass_ns / thread_counts.sum()
-    overlapped_ns = 2 * slice_ns + cost.time_ns - min(slice_ns, cost.idle_ns)
+    delay_ns = estimate_sum_delay_ns(cluster, cost)
+    paired_ns += paired_cost.time_ns + bool(delay_ns) * estimate_sum_delay_ns(cluster, paired_cost)
+    overlapped_ns = 2 * slice_ns + cost.time_ns + delay_ns - min(slice_ns, cost.idle_ns + delay_ns)
     return bool(paired_ns + _MIN_GAIN_NS < overlapped_ns)
 
 

@@ -47,6 +47,9 @@ CORE_BYTE_NS = 9.0  # of processor time, to send one byte and receive one
 CORE_FRAME_NS = 850_000  # the same for one frame
 _THREAD_FRAME_NS = 280_000  # the part of it that the task thread runs
 _HOP_NS = 3_000_000  # without its bytes; it waits for the slowest machine
+# Each hop of the sums waits for its slowest machine. This share of their time on bare sockets is
+# added for each doubling of the machines (journal/checked-step.md).
+_SUM_DELAY_SHARE = 0.1
 _HIDDEN_WIRE_SHARE = 0.8  # the next forward pass waits for the first wave
 _EXCHANGE_NS = 300_000  # one more point at which a worker waits for others
 # A worker keeps the factors of its whole slice, which can grow to four times the mean.
@@ -259,6 +262,16 @@ def estimate_cost(
         time_ns += product_count * PRODUCT_NS / cluster.thread_count + _EXCHANGE_NS
         time_ns += (cluster.machine_size - 1) * _LOCAL_FRAME_NS * (1 + tiling.collects_factors)
     return TilingCost(tiling, time_ns, factor_load, sum_load, sum_count, factor_count, idle_ns)
+
+
+def estimate_sum_delay_ns(
+    cluster: ClusterShape, cost: TilingCost, byte_ns: float = _MACHINE_BYTE_NS
+) -> float:
+    """Return what stragglers add to cost. The constants of a factor exchange include them."""
+    if cluster.is_one_host or cost.factor_load.hop_count:
+        return 0.0
+    share = _SUM_DELAY_SHARE * math.log2(max(1, cluster.machine_count / 2))
+    return share * cost.sum_load.limiting_bytes * byte_ns
 
 
 def estimate_network_ns(
