@@ -5,6 +5,7 @@ from benchmarks.workloads import build_job, get_workload
 from exactring.job.layout import Layout
 from exactring.step.assignments import SliceAssigner
 from exactring.step.dense import waves
+from exactring.step.factors.tiling import describe_cluster
 from exactring.step.pairs import choose_step_tiling
 from exactring.step.recomputation import form_check_groups
 from exactring.step.rows import routes as sparse_routes
@@ -91,3 +92,13 @@ def test_weekly_job_uses_pairs_also_after_crashes(batch_size, numerics_version, 
     """Pairs were the faster mode for both jobs on 64 machines of 8 cores."""
     arguments = plan_weekly_job(batch_size, machine_count, numerics_version)
     assert choose_step_tiling(*arguments).is_paired
+
+
+def test_forward_waves_follow_the_doubled_slice_of_a_pair():
+    plan, job, layout = plan_weekly_job(1 << 21, 64, numerics_version=3)
+    tiling, cluster = choose_step_tiling(plan, job, layout), describe_cluster(plan)
+    paired, single = (
+        waves.assign_waves(job, layout, cluster, tiling._replace(is_paired=is_paired)).stop_units
+        for is_paired in (True, False)
+    )
+    assert (len(paired), len(single)) == (5, 3)

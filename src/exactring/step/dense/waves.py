@@ -34,7 +34,7 @@ class Waves(NamedTuple):
 
 
 def assign_waves(job: Job, layout: Layout, cluster: ClusterShape, tiling: Tiling) -> Waves:
-    row_count = int(job.global_batch_size * estimate_forward_share(job))
+    row_count = int(job.global_batch_size * estimate_forward_share(job)) * (1 + tiling.is_paired)
     product_count = row_count * layout.dense_parameter_count
     product_count //= cluster.worker_count * cluster.thread_count
     count = min(MAX_FORWARD_WAVE_COUNT, product_count // MIN_FORWARD_WAVE_PRODUCT_COUNT)
