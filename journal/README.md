@@ -63,6 +63,7 @@ The [manual](../README.md#manual) describes the present. [`bugs/`](bugs/) has th
 - [zones](zones.md): Disjoint groups of holders across zones.
 - [leader-failover](leader-failover.md): A refused port ends the lease, and a new leader does not wait for lost workers.
 - [preemptible](preemptible.md): Stable machines keep the votes and one complete save.
+- [cluster-validation](cluster-validation.md): Validation steps are archives, so a result needs no consensus.
 - [repeatable-commands](repeatable-commands.md): What each command does beside its own output, and after a kill.
 - [unattended-coordinator](unattended-coordinator.md): One repeatable command that retires lost voters and exports.
 - [kubernetes](kubernetes.md): A Job for the coordinator, workers that are scaled down, and kernels for six instruction sets.

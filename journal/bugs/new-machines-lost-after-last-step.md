@@ -6,6 +6,6 @@
 
 **Cause.** Both the last backup and the export have a limited number of attempts, and spent them while no machine was connected. Nothing gave the backup new ones after the recovery.
 
-**Fix.** The export is not attempted without machines. A recovery after a failed last backup starts that backup's timeout again.
+**Fix.** The export is not attempted without machines. A recovery gives both their attempts again. The first fix tested `machine_count`, which still counts the last generation after the job's end.
 
 **Test.** `replace_all_machines_during_the_export` in `tests/cluster/coordinator/test_unattended_job.py`.

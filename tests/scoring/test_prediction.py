@@ -71,7 +71,7 @@ def test_parquet_output_names_the_weights_hash(bundle, holdout, tmp_path):
 
 def test_a_failed_prediction_loses_nothing(bundle, holdout, tmp_path):
     original, output = holdout.read_bytes(), tmp_path / "scores.csv"
-    output.write_text("kept")
+    output.write_text(earlier := '"probability"\n0.5\n')
     (tmp_path / "bad.csv").write_text("income\n1\n")
     for inputs, path in (
         ([holdout], holdout),
@@ -81,7 +81,7 @@ def test_a_failed_prediction_loses_nothing(bundle, holdout, tmp_path):
     ):
         with pytest.raises(InputError):
             write_predictions(api.load_model(bundle), inputs, path)
-    assert (holdout.read_bytes(), output.read_text()) == (original, "kept")
+    assert (holdout.read_bytes(), output.read_text()) == (original, earlier)
     assert sorted(path.name for path in tmp_path.iterdir()) == ["bad.csv", "copy", "scores.csv"]
 
 

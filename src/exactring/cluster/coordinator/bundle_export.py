@@ -16,7 +16,7 @@ EXPORT_ATTEMPT_COUNT = 3
 class BundleExporter:
     def __init__(self, settings: CoordinatorSettings, url: str, event_log: EventLog) -> None:
         self._settings, self._url, self._event_log = settings, url, event_log
-        self._failure_count = 0
+        self.failure_count = 0
         self.is_pending = settings.output is not None
 
     async def attempt_export(self) -> None:
@@ -32,9 +32,9 @@ class BundleExporter:
             return
         message = message or f"its process ended with code {exit_code}"
         self._event_log.append("export_failed", {"reason": message})
-        self._failure_count += 1
+        self.failure_count += 1
         is_written = exit_code == IncompleteCopyError.exit_code  # without some archives
-        if is_written or self._failure_count == EXPORT_ATTEMPT_COUNT:
+        if is_written or self.failure_count == EXPORT_ATTEMPT_COUNT:
             raise IncompleteCopyError(
                 f"the job has finished, but its export failed: {message}. The workers keep running"
             )

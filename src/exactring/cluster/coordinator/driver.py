@@ -97,6 +97,10 @@ class LeaderDriver:
         return self.leader.is_done and self._backups.has_final_backup_ended
 
     @property
+    def has_workers(self) -> bool:
+        return bool(self._connections)
+
+    @property
     def has_complete_backup(self) -> bool:
         return self._backups.is_complete
 

@@ -211,9 +211,10 @@ async def _wait_for_end(
         if driver is None or stop_signals:
             continue
         if exporter.is_pending and _has_finished(driver):  # beside the last copies and backup
-            if driver.leader.get_status(False).machine_count:  # else it could only fail
+            if driver.has_workers:  # else it could only fail
                 await exporter.attempt_export()
             continue
+        exporter.failure_count = 0  # after a recovery, earlier failures predict nothing
         if not driver.is_done or candidate.validator.is_pending(driver.leader):
             continue
         status = driver.get_status(True)

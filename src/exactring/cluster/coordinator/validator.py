@@ -39,6 +39,9 @@ class _Driver(Protocol):
     @property
     def is_done(self) -> bool: ...
 
+    @property
+    def has_workers(self) -> bool: ...
+
 
 class Validator:
     def __init__(self, settings: CoordinatorSettings, url: str, event_log: EventLog) -> None:
@@ -77,8 +80,10 @@ class Validator:
                 await asyncio.sleep(TICK_INTERVAL_S)
                 if (driver := get_driver()) is None or driver.leader.published is None:
                     continue
-                if driver.leader.get_status(False).state == "failed":  # such as a refused job file
-                    continue
+                if (state := driver.leader.get_status(False).state) == "failed":
+                    continue  # such as a refused job file
+                if state not in FINAL_STATES:  # a recovery makes earlier failures void
+                    self._final_failure_count = 0
                 try:
                     await self._advance(driver)
                 except (ExactringError, OSError) as error:
@@ -86,10 +91,16 @@ class Validator:
                         fields: dict[str, object] = {"reason": str(error)}
                         self._event_log.append(validation_log.VALIDATION_FAILED_EVENT, fields)
                     self._problem = str(error)
-                    self._final_failure_count += driver.leader.is_done
+                    self._count_failure(driver)
                     await asyncio.sleep(retry_delay_s)
         finally:
             self._end_child()
+
+    def _count_failure(self, driver: _Driver) -> None:
+        """A finished job waits for machines, as its export does. A stop does not."""
+        is_finished = driver.leader.get_status(False).state == "finished"
+        if driver.leader.is_done and (driver.has_workers or not is_finished):
+            self._final_failure_count += 1
 
     async def _advance(self, driver: _Driver) -> None:
         leader = driver.leader
