@@ -20,7 +20,7 @@ from benchmarks.loan_outcomes import EVENTS, HORIZONS, TARGET_COLUMNS, generate_
 from exactring import api
 from exactring.ingest.options import PrepareOptions
 
-TEST_ROW_COUNT = 500_000
+TEST_ROW_COUNT, _TEST_SEED = 500_000, 2
 AUC_MARGIN, SQUARED_ERROR_MARGIN = 0.002, 0.01
 
 
@@ -82,12 +82,15 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("directory", type=Path)
     parser.add_argument("--rows", type=int, default=200_000)
+    parser.add_argument("--seed", type=int, default=1, help="Of the training rows.")
     parser.add_argument("--job", type=Path, help="Instead of the job of `init`.")
     parser.add_argument("--trials", type=int, default=15, help="Of each LightGBM model.")
     parser.add_argument("--threads", type=int, default=2)
     arguments = parser.parse_args()
-    (directory := arguments.directory / str(arguments.rows)).mkdir(parents=True, exist_ok=True)
-    (rows, _), (test, truth) = generate_loans(arguments.rows, 1), generate_loans(TEST_ROW_COUNT, 2)
+    directory = arguments.directory / f"{arguments.rows}-{arguments.seed}"
+    directory.mkdir(parents=True, exist_ok=True)
+    rows, _ = generate_loans(arguments.rows, arguments.seed)
+    test, truth = generate_loans(TEST_ROW_COUNT, _TEST_SEED)
     for name in truth:
         if not (path := directory / f"{name}.npy").exists():
             np.save(path, score_peer(rows, test, name, arguments.trials, arguments.threads))

@@ -18,6 +18,7 @@ _MIN_COLUMN_COUNT = 4
 _COST_PER_TRIAL = 200 * 10**9  # the mean that trials may cost; about 3 s of one core
 _MAX_WEIGHT_DECAY = Decimal(16)
 _MAX_LEARNING_RATE = Decimal("0.04")
+_MAX_EMBEDDING_SIZE = 8
 _MIN_STEPS = 60
 _MIN_GAIN = 0.002  # of the error; smaller gains are mostly noise, and often cost steps
 # The same for a wide dataset, whose scores are noisier, times the root of the minority count.
@@ -78,6 +79,18 @@ def _damp_rare_inputs(s: Settings) -> Settings:
     )
 
 
+def _add_target_capacity(s: Settings) -> Settings:
+    """Targets share the embeddings, and one with few records needs more steps.
+
+    Each of these changes alone gains too little (journal/target-scoring.md).
+    """
+    if s.embedding_size >= _MAX_EMBEDDING_SIZE:
+        return s
+    return _scale_steps("2.5")(s)._replace(
+        embedding_size=2 * s.embedding_size, dropout=s.dropout / 4
+    )
+
+
 _WEIGHT_DECAY_AXIS = [_scale_weight_decay("0.4"), _scale_weight_decay("2.5")]
 
 
@@ -85,6 +98,7 @@ def _list_axes(data: DataSummary) -> list[list[Move]]:
     """Return the moves by their usual gain. Those of one axis undo each other."""
     embedding_axis = [_scale_embedding_rate("0.25"), _scale_embedding_rate("4")]
     return [
+        [_add_target_capacity] if len(data.targets or ()) > 1 else [],
         _WEIGHT_DECAY_AXIS,
         [_scale_column_count(Fraction(n, 5 - n), data.column_count) for n in (3, 2)],
         [_damp_rare_inputs],
@@ -106,7 +120,8 @@ class LocalSearch:
 
     def find_settings(self, start: Settings, data: DataSummary) -> Settings:
         """Follow each move as long as it pays, until no move does or the trials are used up."""
-        best, previous, min_gain = start, None, _MIN_GAIN
+        # A mean over targets has less noise, and hides a gain of only one of them.
+        best, previous, min_gain = start, None, _MIN_GAIN / math.sqrt(len(data.targets or ()) or 1)
         self._run_trial(start)
         axes = _list_axes(data)
         # A large dataset often does best with all columns, so a selection must beat their trial.
