@@ -83,7 +83,8 @@ def choose_settings(data: DataSummary) -> Settings:
         steps=steps,
         batch_size=batch_size,
         hidden_sizes=(width, width // 2),
-        embedding_size=width // 64,
+        # Several targets need more room for the effects of a key (journal/target-scoring.md).
+        embedding_size=8 if len(data.targets or ()) > 1 else width // 64,
         level_table_width=2,
         learning_rate=rate,
         # With more decay, Muon overpredicts the lowest risks (journal/muon.md).
