@@ -27,6 +27,7 @@ from exactring.ingest.distributions.drift import DriftCheck
 from exactring.ingest.distributions.training_statistics import TrainingStatistics
 from exactring.ingest.features import Features
 from exactring.ingest.fit.quantiles import LevelTables
+from exactring.ingest.fit.vocabularies.hashed_vocabularies import HashedVocabularies
 from exactring.ingest.fit.vocabularies.vocabulary import Vocabularies
 from exactring.ingest.keys.key_hashes import hash_keys
 from exactring.ingest.sources.chunk import Column
@@ -50,16 +51,21 @@ class Encoder:
     def __init__(
         self,
         preprocessing: Preprocessing,
-        vocabularies: Sequence[pa.Array],
+        vocabularies: Sequence[pa.Array] | HashedVocabularies,
         are_hashed: bool = False,
         drift_check: DriftCheck | None = None,
     ) -> None:
         self._tables = LevelTables(preprocessing.numeric_columns)
         self.statistics: TrainingStatistics | None = None  # if set, it receives the rows too
-        self._vocabularies, self._drift_check = Vocabularies(vocabularies), drift_check
+        self._drift_check, self._aliases = drift_check, None
+        if isinstance(vocabularies, HashedVocabularies):
+            self._vocabularies: Vocabularies = vocabularies
+        else:
+            self._vocabularies = Vocabularies(vocabularies)
+            if not are_hashed and drift_check is not None:
+                self._aliases = _build_aliases(vocabularies)
         names = [column.name for column in preprocessing.categorical_columns]
         self._hashed_names = build_text_array(names) if are_hashed else None
-        self._aliases = None if are_hashed or drift_check is None else _build_aliases(vocabularies)
 
     def replace_check(self, drift_check: DriftCheck | None) -> "Encoder":
         """Return an encoder with the same tables that adds its rows to drift_check."""
@@ -120,11 +126,14 @@ def load_encoder(
     drift_check: DriftCheck | None = None,
 ) -> Encoder:
     """Return the encoder of preprocessing, whose vocabulary files are in directory."""
+    if format_version > 1:
+        table = HashedVocabularies(directory, preprocessing.categorical_columns, pool)
+        return Encoder(preprocessing, table, True, drift_check)
     vocabularies = pool.map_items(
         lambda item: read_vocabulary(directory / get_vocabulary_name(item[0]), item[1]),
         enumerate(preprocessing.categorical_columns),
     )
-    return Encoder(preprocessing, list(vocabularies), format_version > 1, drift_check)
+    return Encoder(preprocessing, list(vocabularies), False, drift_check)
 
 
 def get_feature_kinds(preprocessing: Preprocessing) -> dict[str, ColumnKind]:
