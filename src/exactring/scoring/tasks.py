@@ -3,6 +3,7 @@
 import io
 from collections import deque
 from collections.abc import Callable, Iterator, Sequence
+from contextlib import ExitStack
 from pathlib import Path
 from typing import NamedTuple
 
@@ -15,6 +16,7 @@ from exactring.ingest.dataset_output import is_io_error
 from exactring.ingest.encode.new_rows import ChunkEncoder, RowOptions
 from exactring.ingest.plan.new_splits import Reading, SplitFindings, map_splits, read_first_chunk
 from exactring.ingest.plan.read_plan import ReadPlan, SourceNotation, Split
+from exactring.scoring.input_downloads import attach_downloads
 from exactring.scoring.loaded_model import ModelPackage, ScoredRows
 
 # Receives a name that identifies the task, and the scored rows of each model.
@@ -43,6 +45,19 @@ def probe_input(item: ModelInput) -> tuple[SourceNotation, list[pa.DataType] | N
 
 
 def score_splits(
+    path: Path,
+    inputs: Sequence[ModelInput],
+    consume_rows: ConsumeRows,
+    splits: Sequence[Split],
+    readings: Sequence[Reading],
+) -> TaskResult:
+    with ExitStack() as stack:
+        plans = [stack.enter_context(attach_downloads(item.plan, splits)) for item in inputs]
+        inputs = [item._replace(plan=plan) for item, plan in zip(inputs, plans, strict=True)]
+        return _score_inputs(path, inputs, consume_rows, splits, readings)
+
+
+def _score_inputs(
     path: Path,
     inputs: Sequence[ModelInput],
     consume_rows: ConsumeRows,

@@ -14,6 +14,7 @@ from exactring.ingest.sources.snapshots.values import SnapshotFile
 from exactring.object_store import S3Path
 from exactring.object_store.block_downloads import BlockDownloads
 from exactring.object_store.reader import ObjectReader
+from exactring.object_store.whole_downloads import WholeDownloads
 
 Warn = Callable[[str], None]
 
@@ -36,7 +37,8 @@ class Source:
     is_data_frame: bool = False  # so the pandas metadata of table describes its present rows
     snapshot_file: SnapshotFile | None = None  # of a data file of a Delta Lake or Iceberg table
     sha256: str | None = None  # of this version of the file, if `rebuild` has hashed it
-    downloads: BlockDownloads | None = field(default=None, repr=False)  # of the task that reads it
+    # Of the task that reads it
+    downloads: BlockDownloads | WholeDownloads | None = field(default=None, repr=False)
 
     @property
     def suffix(self) -> str:
