@@ -19,3 +19,22 @@ and the download for its hash confirms them. Unless its parsed rows are cached, 
 An upload's ETag is a known function, since we choose its parts. If it equals the MD5, the object is not read back.
 
 For four files of 92 MB on SeaweedFS, a proxy counted 2.14 times the input, and no read-back. The excess is planning, mostly the first row group, which the client reads with confirmation.
+
+## Scoring has one pass
+
+So nothing later confirms its download, and it took each range twice, one request after the other. But a task usually has a whole file, and the ETag of a whole object is a known function of its bytes once the part size is known.
+
+| Source of the part size | Verdict |
+|---|---|
+| `HEAD` of part 1 | SeaweedFS 4.18 answers with the size of the whole object |
+| `GET` of part 1, closed after the headers | Works there, but costs a connection for each file |
+| The common sizes that give the ETag's part count | Chosen. It also tells before the download whether a check is possible |
+
+The task downloads the object in six concurrent ranges to a temporary file. If the ETag differs, by damage or under a KMS key, each range is compared with a second download, so a wrong guess costs only time.
+A proxy counted 1.07 times a Parquet file of 3 MB, and 1.2 times a CSV file; the rest is the footer and the header. No time was measured.
+
+Each range is still downloaded twice in these cases:
+
+- The model's columns are less than half of the file, so that this is cheaper.
+- Several tasks share the file, as from 128 MiB before compression. None of them has all the bytes of the ETag.
+- The input is scored in one pass, or its part size is unusual.

@@ -35,7 +35,7 @@ the model, and pickles it with its arrays out of band; all map that file. The sa
 
 ## Not done
 
-- The input is downloaded twice, to catch damage in transit, and a task does not overlap that with its arithmetic.
+- A file that several tasks share is [downloaded twice](input-downloads.md#scoring-has-one-pass), and a task does not overlap its download with its arithmetic.
 - With `--against`, a task returns one count for each pair of scores, which can be as many as its rows.
 - A refused input is hashed on the client, to see whether it is the training input.
 - A task is at least one split, here a file of 524,288 rows. Two million rows therefore used only four of eight Dask workers.

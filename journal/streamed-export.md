@@ -36,4 +36,17 @@ The changes were timed together. The upload to a store was tested for its byte c
 
 The guess that the double download and the serial checks explained all three was wrong for a local bundle. `verify` is near its floor: the imports, and one SHA-256 of the checkpoint.
 A cold profile of loading had 3.7 s of imports, 2.4 s for reading and splitting the vocabularies, and 5.1 s for building their one hash table of 18 million keys on one thread; the weights' 3.0 s overlap those.
-One table for each column or partition, built in parallel, has not been tried.
+
+## Loading the vocabularies
+
+The general table hashed each line again, and copied it into a record. But a stored line is already a hash of 32 digits. It is now decoded to two words, straight from the verified file, and each column has its own slots,
+so the thread that read a file also fills its part. The floor is the largest column: one read and one SHA-256 of 264 MB.
+
+| In alternating runs, on 8 cores of a busy host | Before | After |
+|---|---|---|
+| The weekly job's 18 million keys alone | 6.2, 3.5, 2.9 s | 1.1, 1.3, 0.7 s |
+| `load_model` of 47M parameters and 3 million keys, against d4ffc713 | 0.93, 1.19, 1.69 s; 750 MB | 0.60, 0.66, 0.67 s; 520 MB |
+| Importing `exactring.api` before that, against d4ffc713 | 2.1, 2.4, 2.5 s | 3.2, 3.4, 3.0 s |
+
+The weights now set the time, and their floor is the SHA-256 of the model file. Rounding them on three threads showed no gain, and was dropped.
+The imports have grown with the product, because the API loads the kernels of every command. Importing those on first use has not been tried.

@@ -45,3 +45,22 @@ which are summed. The paired interval follows from five such sums.
 - Reasons are written for every target, without an option to choose one. All outputs come from the same forward passes.
 - `--require 'auc>=0.8'` without a name applies to each target with that metric. An overall AUC would let a good target hide a bad one.
 - `--step best` follows the summed log loss, which training minimizes. A target that few rows have counts little in it.
+
+## One model against nine
+
+With the job of `init`, every AUC was within 0.002 of that target's own LightGBM model, but the squared error of loss given default was 2.1% higher at 200,000 rows, and 1.3% at 600,000.
+Only 7% of the rows have it, and a region's four embedding values had to carry three independent effects. The mean incidence of default was also 5 to 7% too low. The first guess, dropout, explained little of either.
+
+| Change at 200,000 rows | Squared error above LightGBM's | Mean prediction of default in 12 months, relative to the test rows |
+|---|---|---|
+| None | 2.1% | |
+| No dropout | 1.6% | 0.961 |
+| Three times the steps | 1.3% | 1.015 |
+| That, with dropout 0.05 | 0.9% | 1.018 |
+| That, with embeddings of 8 | 0.5% | 1.026 |
+| Instead, a second layer | 1.6% | 1.026 |
+| Instead, weight decay 0.15 | 2.8% | 1.022 |
+
+As a fixed default, the best row would cost 40,000 records 0.003 AUC in one label. So it is one move of the search: 2.5 times the steps, twice the embeddings and a quarter of the dropout.
+The search first rejected it, because its pooled score gained just under the required 0.2%. That limit now shrinks with the root of the target count, as the noise of a mean does.
+From 500,000 records there are no trials. There, embeddings of 8 gave 0.9%, and wider level tables 1.2%. The margin is thin, and comes from one synthetic table.
