@@ -14,8 +14,27 @@ A record is kept or dropped as a whole, since all targets share the hidden layer
 would give a rare target the threshold of the frequent ones. So each target has its own, and the highest probability decides. A fraction has the threshold 0: in a rare label, the few large errors hide
 the noise of sampling, and a fraction has none. Loss given default exists only for defaults, so it costs their 3%. No other rule was measured.
 
-The sum over 256 targets of `error * weight` would not fit 32 bits. Its shift grows from five targets on, so one target keeps its bits. Twelve unmasked targets cost the weekly network 9% more processor time
-for each sample than one, and a network of 512 and 256 units 22% (medians of 15 alternating steps on a busy host). The output layer is a loop over the targets, and no GEMM.
+The sum over 256 targets of `error * weight` would not fit 32 bits. Its shift grows from five targets on, so one target keeps its bits.
+
+## The cost of twelve outputs
+
+The output layer first looped over the targets with 64-bit products, and NumPy decoded the targets on one thread. Twelve unmasked labels then cost a network of 512 and 256 units 23 to 26% more than one.
+These are the nanoseconds of a sample with 256 last units, each part timed alone (the best of 15 runs on a busy host):
+
+| Part | One label, before | After | Twelve, before | After | Change |
+|---|---|---|---|---|---|
+| Logits | 17 | 11 | 179 | 62 | Products of int16 pairs, summed in 32 bits over 256 units |
+| Backward | 52 | 56 | 583 | 130 | The weight gradients are an int16 GEMM. A total takes one pair product, which includes its rounding term, and a shift |
+| Reading a record | 73 | 63 | 148 | 55 | The kernel that verifies a page decodes its targets |
+
+An error has up to 22 bits, so it is split at bit 16. The high part is a multiple of 2^P, which leaves the rounding alone, and is 0 unless a weight is above 2. No bit of a result changed.
+
+`benchmarks.target_cost` then gave 8.2, 9.2 and 10.3% for that network, against 25.0, 22.6 and 25.6% for the old code on the same core at the same time. One label changed by +0.3, -1.2 and +0.4%.
+For 256 and 128 units it gave 11%, and for one layer of 256 18%, in one run each. The weekly layers gave 9% after and 7% before, in 11 steps each, although their output layer is now under 1% of a step. The likely cause is that twelve labels
+leave more activations above zero, which the sparse products cannot skip: the hidden layers' weight gradients, which never see a target, were 10% slower too.
+
+The floor of the three passes is about 770 vector instructions for twelve targets, or 50 ns on an idle core; three quarters of them round each product of the totals. Rounding once after the sum would make that a GEMM too, but changes version 3.
+Blocks of two rows and two targets saved 12 ns of the logits, and cost one label 6. Naming the multiply instruction gained nothing: LLVM already selects it.
 
 ## Large sample weights
 

@@ -15,7 +15,7 @@ from exactring.datasets.page_kernels import NO_FAILURE, load_pages, read_records
 from exactring.datasets.pages import plan_pages
 from exactring.datasets.parts import check_file_size, locate_file
 from exactring.datasets.regular_files import check_regular_file
-from exactring.datasets.targets import count_target_bytes, unpack_targets
+from exactring.datasets.targets import locate_targets
 from exactring.errors import CorruptionError, InputError
 from exactring.job.arrays import Batch, Bytes, Int64Array
 from exactring.kernels.sha256 import DIGEST_BYTES
@@ -50,7 +50,7 @@ class PageReader:
         check_file_size(directory / INDEX_NAME, len(roots), index_bytes)
         self._roots = np.frombuffer(roots, np.uint8).reshape(-1, DIGEST_BYTES).copy()
         self._index_hash = manifest.index_hash
-        self._target_bytes = count_target_bytes(layout.targets)
+        self._target_codes = locate_targets(layout.targets)
         self._widths = np.array(layout.category_widths, np.int64)
         columns = manifest.preprocessing.categorical_columns
         self._cardinalities = np.array([column.cardinality for column in columns], np.int64)
@@ -92,7 +92,7 @@ class PageReader:
         layout = self.layout
         indices = check_indices(indices, layout.record_count)
         batch = allocate_batch(len(indices), layout.numeric_count, len(self._widths))
-        labels = np.empty((len(indices), self._target_bytes), np.uint8)
+        labels = np.empty((len(indices), 2 * len(layout.targets) or 1), np.uint8)
         is_table = isinstance(pages, PageTable)
         file = (
             *((_NO_EXTENTS, tuple(pages)) if is_table else (pages, tuple(_NO_PAGES))),
@@ -102,17 +102,12 @@ class PageReader:
             layout.tree_depth,
             self._widths,
             self._cardinalities,
-            0xFF if layout.targets else 1,
+            self._target_codes,
         )
         outputs = tuple(batch._replace(labels=labels))
         if (bad_page := read_records(thread_state_address, file, indices, outputs)) != NO_FAILURE:
             raise self.build_page_error(records_path, bad_page)
-        if not layout.targets:
-            return batch._replace(labels=labels.ravel())
-        matrix, is_valid = unpack_targets(layout.targets, labels)
-        if not is_valid.all():
-            raise self.build_page_error(records_path, indices[~is_valid][0] >> layout.page_shift)
-        return batch._replace(labels=matrix)
+        return batch._replace(labels=labels.view("<u2") if layout.targets else labels.ravel())
 
     def describe_page(self, page_number: int) -> str:
         first = page_number << self.layout.page_shift

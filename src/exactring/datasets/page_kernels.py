@@ -6,7 +6,15 @@ import numpy as np
 from numba import carray, types
 
 from exactring.datasets.batches import RECORDS_PER_TASK
-from exactring.job.arrays import MAX_SAMPLE_WEIGHT, Bytes, Int8Array, Int32Array, Int64Array
+from exactring.job.arrays import (
+    MASKED_TARGET,
+    MAX_SAMPLE_WEIGHT,
+    TARGET_FRACTION,
+    Bytes,
+    Int8Array,
+    Int32Array,
+    Int64Array,
+)
 from exactring.kernels.ir.memory import copy_bytes, get_address, to_byte_pointer
 from exactring.kernels.jit import compile_kernel, helper_kernel, inline_kernel
 from exactring.kernels.parallel import divide_up, parallel_kernel
@@ -15,6 +23,8 @@ from exactring.kernels.sha256 import DIGEST_BYTES, allocate_address_table, hash_
 _BUFFER_BYTES = 1 << 16  # pages are hashed and unpacked while they are in the L2 cache
 _MIN_BUFFER_PAGE_COUNT = 16  # fills the lanes of the hash
 NO_FAILURE = -1
+# Four uint16, by the 2-bit code of a target: 0, 1, masked, and a value that is out of range.
+_VALUES_BY_CODE = (1 << 16 + TARGET_FRACTION | MASKED_TARGET << 32 | 0x8001 << 48) - (1 << 64)
 
 # Not a memory map: that could change between hashing and use, and raises SIGBUS on an I/O error.
 _pread = types.ExternalFunction(
@@ -108,6 +118,13 @@ def _load_integer(address: int, byte_count: int) -> int:
     return int(np.int64(np.uint32(low | high << 16)) & ((1 << 8 * byte_count) - 1))
 
 
+@inline_kernel
+def _load_target(address: int, code: int) -> int:
+    """code is twice the target's bit offset, plus 1 for a fraction."""
+    word = _load_integer(address + (code >> 4), 2)
+    return word if code & 1 else _VALUES_BY_CODE >> 16 * (word >> (code >> 1 & 7) & 3) & 0xFFFF
+
+
 @helper_kernel
 def _read_slice(
     extents: Int64Array,
@@ -118,7 +135,7 @@ def _read_slice(
     tree_depth: int,
     widths: Int64Array,
     cardinalities: Int64Array,
-    max_label_byte: int,
+    target_codes: Int64Array,
     indices: Int64Array,
     levels: Int8Array,
     categories: Int32Array,
@@ -127,13 +144,14 @@ def _read_slice(
 ) -> int:
     """Fill the four batch arrays, from table if extents is empty.
 
-    Returns the first bad page, or NO_FAILURE.
+    target_codes is the result of locate_targets. Returns the first bad page, or NO_FAILURE.
     """
     page_size = (record_bytes << page_shift) + tree_depth * DIGEST_BYTES
     capacity = max(1, _BUFFER_BYTES // page_size // _MIN_BUFFER_PAGE_COUNT) * _MIN_BUFFER_PAGE_COUNT
     buffer = np.empty((capacity + 1, page_size), np.uint8)  # _load_integer reads past a record
     page_numbers = np.empty(capacity, np.int64)
-    weight_bytes = record_bytes - levels.shape[1] - widths.sum() - labels.shape[1]
+    label_bytes = target_codes[-1]
+    weight_bytes = record_bytes - levels.shape[1] - widths.sum() - label_bytes
     start = 0
     while start < len(indices):
         stop, count = start, 0
@@ -164,11 +182,16 @@ def _read_slice(
                 categories[row, column] = category
                 is_valid &= category < cardinalities[column]
                 address += widths[column]
-            for byte in range(labels.shape[1]):
-                labels[row, byte] = _load_integer(address + byte, 1)
+            if labels.shape[1] == 1:
+                labels[row, 0] = _load_integer(address, 1)
+                is_valid &= labels[row, 0] <= 1
+            for index in range(len(target_codes) - 1):
+                value = _load_target(address, target_codes[index])
+                labels[row, 2 * index], labels[row, 2 * index + 1] = value, value >> 8
+                is_valid &= (value <= 1 << TARGET_FRACTION) | (value == MASKED_TARGET)
             if weight_bytes:
-                weights[row] = _load_integer(address + labels.shape[1], weight_bytes)
-            is_valid &= (labels[row, 0] <= max_label_byte) & (weights[row] <= MAX_SAMPLE_WEIGHT)
+                weights[row] = _load_integer(address + label_bytes, weight_bytes)
+            is_valid &= weights[row] <= MAX_SAMPLE_WEIGHT
             if not is_valid:  # later kernels index tables by these values unchecked
                 return int(page_numbers[item])
         start = stop
@@ -192,7 +215,7 @@ def _run_read_task(
 
 @compile_kernel(
     "int64(int64, Tuple((int64[:, ::1], Tuple((int64[::1], uint8[:, ::1])), uint8[:, ::1], int64,"
-    " int64, int64, int64[::1], int64[::1], int64)),"
+    " int64, int64, int64[::1], int64[::1], int64[::1])),"
     " int64[::1], Tuple((int8[:, ::1], int32[:, ::1], uint8[:, ::1], int32[::1])))"
 )
 def read_records(

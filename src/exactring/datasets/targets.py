@@ -16,7 +16,6 @@ TargetMatrix = NDArray[np.uint16]
 
 _FRACTION_BYTES = 2
 _CODES_PER_BYTE = 4
-_VALUES_BY_CODE = np.array([0, TARGET_SCALE, MASKED_TARGET, TARGET_SCALE + 1], np.uint16)
 
 
 def count_target_bytes(targets: Sequence[Target]) -> int:
@@ -40,18 +39,13 @@ def pack_targets(targets: Sequence[Target], matrix: TargetMatrix) -> Bytes:
     return np.hstack([np.packbits(bits, axis=1, bitorder="little"), fractions])
 
 
-def unpack_targets(
-    targets: Sequence[Target], packed: Bytes
-) -> tuple[TargetMatrix, NDArray[np.bool_]]:
-    """Invert pack_targets. Also returns for each row whether all of its entries are in range."""
-    is_fraction = _find_fractions(targets)
-    code_count = int(np.count_nonzero(~is_fraction))
-    codes, fractions = np.hsplit(packed, [-(-code_count // _CODES_PER_BYTE)])
-    bits = np.unpackbits(codes, axis=1, count=2 * code_count, bitorder="little")
-    matrix = np.empty((len(packed), len(targets)), np.uint16)
-    matrix[:, ~is_fraction] = _VALUES_BY_CODE[bits[:, 0::2] + 2 * bits[:, 1::2]]
-    matrix[:, is_fraction] = np.ascontiguousarray(fractions).view("<u2")
-    return matrix, np.all((matrix <= TARGET_SCALE) | (matrix == MASKED_TARGET), axis=1)
+def locate_targets(targets: Sequence[Target]) -> Int64Array:
+    """Return twice each target's bit offset, plus 1 for a fraction, and then the byte count."""
+    is_fraction, byte_count = _find_fractions(targets), count_target_bytes(targets)
+    codes, fraction_count = np.zeros(len(targets), np.int64), int(is_fraction.sum())
+    codes[~is_fraction] = 4 * np.arange(len(targets) - fraction_count)
+    codes[is_fraction] = 16 * (byte_count + _FRACTION_BYTES * np.arange(-fraction_count, 0)) + 1
+    return np.append(codes, byte_count)
 
 
 def sum_targets(batch: Batch) -> Int64Array:

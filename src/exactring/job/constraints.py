@@ -53,12 +53,13 @@ def list_target_signs(job: Job) -> list[int]:
     An event's incidence rises with its own hazards, and falls with those of the other events.
     """
     names, targets = job.model.monotonic_targets or (), job.data.targets or ()
+    if not names:
+        return [1] * (len(targets) or 1)
     competing_sign = -any(item.event in names for item in targets)
-    signs = [
+    return [
         1 if (item.event or item.name) in names else competing_sign if item.event else 0
         for item in targets
     ]
-    return signs or [1]
 
 
 def describe_constraints(constraints: Iterable[Constraint]) -> dict[str, Direction]:

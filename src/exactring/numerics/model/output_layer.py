@@ -5,7 +5,6 @@ row of a target matrix.
 """
 
 import numpy as np
-from numpy.typing import NDArray
 
 from exactring.job.arrays import (
     MASKED_TARGET,
@@ -16,12 +15,15 @@ from exactring.job.arrays import (
     Int64Array,
 )
 from exactring.job.layout import ACTIVATION_FRACTION, ERROR_FRACTION, MASTER_FRACTION
-from exactring.kernels.ir.lanes import LANE_COUNT
+from exactring.kernels.gemm import PANEL_WIDTH
+from exactring.kernels.instruction_sets import INT16_INSTRUCTION_SETS
+from exactring.kernels.ir.intrinsics import CallSite, Value
+from exactring.kernels.ir.lanes import LANE_COUNT, Lanes
 from exactring.kernels.ir.vectors import (
+    VectorType,
     broadcast_lanes,
-    load_lanes,
-    scale_lanes,
-    store_lanes,
+    define_vector_function,
+    emit_load,
     sum_lanes,
 )
 from exactring.kernels.jit import helper_kernel, inline_kernel
@@ -29,6 +31,8 @@ from exactring.numerics.model.formats import LOGIT_FRACTION, LOGIT_LIMIT, SAMPLE
 from exactring.numerics.model.loss import SIGMOID_TABLE, SOFTPLUS_TABLE
 from exactring.numerics.model.network import Network
 from exactring.numerics.model.statistics import CLIPPED_LOGITS_INDEX, LOSS_INDEX, TRACE_DIGEST
+
+MAX_PRODUCT_COUNT = 256  # of an activation and an int16, whose sum fits int32
 
 
 def view_target_bytes(batch: Batch) -> Batch:
@@ -50,25 +54,50 @@ def _round_shift(value: int, shift: int) -> int:
     return (value + (1 << shift - 1)) >> shift
 
 
-@inline_kernel
-def _get_weights(network: Network, index: int) -> NDArray[np.int16]:
-    """Return a target's weights. Their padding is arbitrary, and meets activations of zero."""
-    start = index * network.layers[-1].fan_out
-    return network.output_weights[start : start + network.output_width]
+@define_vector_function()
+def multiply_pairs(site: CallSite, left: Lanes, right: Lanes) -> Lanes:
+    """Return for each lane the sum of the products of its two int16 halves."""
+    portable, operands = (
+        INT16_INSTRUCTION_SETS[-1],
+        [(x.reinterpret(16).value,) for x in (left, right)],
+    )
+    return Lanes(site.builder, portable.emit_step(site.builder, left.value.type(None), *operands))
+
+
+@define_vector_function(VectorType(32, LANE_COUNT))
+def _load_pairs(site: CallSite, array: Value, index: Value) -> Lanes:
+    """Load PANEL_WIDTH consecutive elements as int16, two in each lane."""
+    is_signed = site.argument_types[0].dtype.signed
+    return emit_load(site, array, index, PANEL_WIDTH).resize(16, is_signed).reinterpret(32)
 
 
 @helper_kernel
 def run_output_layer(network: Network, inputs: Bytes, logits: Int32Array) -> None:
-    """Fill logits, which has the targets of each row in turn."""
+    """Fill logits, which has the targets of each row in turn.
+
+    The padding of a target's weights is arbitrary, and meets activations of zero.
+    """
     fraction, target_count = network.output_fraction + ACTIVATION_FRACTION, network.target_count
+    weights, width, stride = (
+        network.output_weights,
+        network.output_width,
+        network.layers[-1].fan_out,
+    )
+    row_count, shift = len(logits) // target_count, fraction - LOGIT_FRACTION
     for index in range(target_count):
-        weights, bias = _get_weights(network, index), np.int64(network.output_bias[index])
-        scaled_bias = ((bias << fraction + 1 >> MASTER_FRACTION) + 1) >> 1
-        for row in range(len(logits) // target_count):
-            total = np.int64(scaled_bias)
-            for column in range(len(weights)):
-                total += np.int32(inputs[row, column]) * np.int32(weights[column])
-            logits[row * target_count + index] = _round_shift(int(total), fraction - LOGIT_FRACTION)
+        bias = ((np.int64(network.output_bias[index]) << fraction + 1 >> MASTER_FRACTION) + 1) >> 1
+        for row in range(0, row_count, 2):  # two rows share each load of the weights
+            odd_row, even_total, odd_total = min(row + 1, row_count - 1), bias, bias
+            for start in range(0, width, MAX_PRODUCT_COUNT):
+                even = odd = broadcast_lanes(0)
+                for column in range(start, min(start + MAX_PRODUCT_COUNT, width), PANEL_WIDTH):
+                    pairs = _load_pairs(weights, index * stride + column)
+                    even += multiply_pairs(_load_pairs(inputs, (row, column)), pairs)
+                    odd += multiply_pairs(_load_pairs(inputs, (odd_row, column)), pairs)
+                even_total += sum_lanes(even)
+                odd_total += sum_lanes(odd)
+            logits[np.uint64(row * target_count + index)] = _round_shift(int(even_total), shift)
+            logits[np.uint64(odd_row * target_count + index)] = _round_shift(int(odd_total), shift)
 
 
 @inline_kernel
@@ -117,35 +146,3 @@ def compute_errors(
         traces[row, TRACE_DIGEST] = row_loss
         loss_sum += row_loss
     statistics[LOSS_INDEX] += loss_sum
-
-
-@helper_kernel
-def propagate_errors(
-    network: Network,
-    errors: Int32Array,
-    inputs: Bytes,
-    gradient_sums: Int64Array,
-    totals: Int32Array,
-) -> int:
-    """Run the output layer backward into totals, and return their sum.
-
-    Adds to gradient_sums: the sums of network.output_weights, and then those of the biases.
-    """
-    sums, shift = broadcast_lanes(0), network.output_product_shift
-    for index in range(network.target_count):
-        weights = _get_weights(network, index)
-        weight_sums = gradient_sums[index * network.layers[-1].fan_out :]
-        for row in range(len(errors)):
-            error = errors[row, index]
-            if index and not error:
-                continue
-            gradient_sums[len(network.output_weights) + index] += error
-            for column in range(len(weights)):
-                weight_sums[column] += np.int32(error) * np.int32(inputs[row, column])
-            for column in range(0, len(weights), LANE_COUNT):
-                products = scale_lanes(load_lanes(weights, column), error, shift)
-                sums += products
-                if index:
-                    products += load_lanes(totals, (row, column))
-                store_lanes(totals, (row, column), products)
-    return int(sum_lanes(sums))

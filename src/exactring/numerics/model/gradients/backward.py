@@ -32,10 +32,10 @@ from exactring.numerics.model.gradients.deltas import (
     round_deltas,
 )
 from exactring.numerics.model.gradients.embedding_gradients import EmbeddingDeltas, record_keys
+from exactring.numerics.model.gradients.output_gradients import propagate_errors
 from exactring.numerics.model.gradients.weight_gradients import PackedOperands, pack_operands
 from exactring.numerics.model.level_tables import add_level_deltas
 from exactring.numerics.model.network import NETWORK_TYPE, Network, get_input_width
-from exactring.numerics.model.output_layer import propagate_errors
 from exactring.numerics.model.statistics import (
     BALANCE_INDEX,
     DENSE_TOTAL_INDEX,
