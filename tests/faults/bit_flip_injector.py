@@ -4,6 +4,7 @@ A thread in each worker of FAULTY_MACHINE waits for the file DIRECTORY/request, 
 It flips one bit of one array that the step loop can reach, and names it in DIRECTORY/response.
 The thread runs whenever a kernel releases the GIL, so flips land in every phase of a step.
 The variable BIT_FLIP_MACHINE selects another machine, for a `worker` of a real cluster.
+BIT_FLIP_MIN_BYTES admits smaller arrays, such as index tables that grow with the model.
 """
 
 import functools
@@ -20,7 +21,7 @@ import numpy as np
 
 FAULTY_MACHINE = os.environ.get("BIT_FLIP_MACHINE", "machine-0")
 DIRECTORY_VARIABLE = "BIT_FLIP_DIRECTORY"
-MIN_BUFFER_BYTES = 1024
+MIN_BUFFER_BYTES = int(os.environ.get("BIT_FLIP_MIN_BYTES", 1024))
 POLL_INTERVAL_S = 0.005
 MAX_DELAY_S = 0.02  # longer than a step
 

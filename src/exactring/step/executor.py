@@ -392,6 +392,7 @@ class StepExecutor:
             sum(previous.applied_difference_checksums),
             sum(previous.delivered_row_checksums),
             sum(records.factor_checksums),
+            sum(records.share_checksums),
             sum(records.dense_totals) - int(statistics[DENSE_TOTAL_INDEX]),
             self._row_checks.mismatch_count,
             self._holder_checks.compute_checksum(),

@@ -65,6 +65,8 @@ class SparseFlow:
         self.sources = routes.list_level_peers().union(routes.replica_sources)
         self.targets = routes.list_level_peers().union(routes.replica_targets)
         self._fetches = context.fetches_rows
+        # A slice and its check read the same fetched rows, so a replica states their checksum.
+        self._confirms_rows = self._fetches and context.plan.recomputes_any_step
         self._codec, self._request_codec = RowCodec(layout), RowCodec(layout, has_counts=True)
         self._stored_request = self._request = row_requests.create_empty_request(layout)
         self._stored_checksum = 0
@@ -73,8 +75,10 @@ class SparseFlow:
         self._requests_up: list[dict[int, SparseRows]] = [{} for _ in self._levels]
         self._requests_down: list[dict[int, SparseRows]] = [{} for _ in self._levels]
         self._summed_chunks: Mask | None = None  # the share of one machine of a pair
+        self._pair_size = 1
         if (groups := context.check_groups).is_paired and context.computes:
             ranks = groups.list_ranks(groups.indices[context.rank])
+            self._pair_size = len(ranks)
             self._summed_chunks = np.resize(ranks, len(routes.owned_chunks)) == context.rank
         self._copy_count = sum(member.computes for member in context.plan.members)
 
@@ -106,7 +110,7 @@ class SparseFlow:
         Return the indices of the tasks after which this worker's tables are current.
         """
         context, routes, storing_tasks = self._context, self._routes, []
-        first_task = len(graph.tasks)
+        first_task, uses_replicas = len(graph.tasks), updates or self._confirms_rows
         if self._levels or routes.owned_chunks.any():
             has_gradients = updates and context.computes
             inputs = [get_layer_event(0), PEERS_READY] if has_gradients else []
@@ -116,7 +120,7 @@ class SparseFlow:
             for index in range(len(self._levels)):
                 storing_tasks.append(self._add_level_tasks(graph, index))
             summed = _Event("summed", len(self._levels))
-            if updates and routes.replica_targets:
+            if uses_replicas and routes.replica_targets:
                 targets = _group_by_mask(routes.replica_targets)
                 run = functools.partial(self._send_totals, targets)
                 graph.add_task(run, [summed], _FORWARD_PRIORITY)
@@ -124,12 +128,12 @@ class SparseFlow:
             storing_tasks.append(graph.add_task(run, [summed], _UPDATE_PRIORITY))
             if updates and routes.owned_chunks.any():
                 graph.add_task(self._hash_owned_chunks, [_Event("updated", 0)], _LAST_PRIORITY)
-        for peer, mask in routes.replica_sources.items() if updates else ():
+        for peer, mask in routes.replica_sources.items() if uses_replicas else ():
             graph.add_task(
-                functools.partial(self._receive_totals, peer, mask),
+                functools.partial(self._receive_totals, peer, mask, updates),
                 [FrameKey(Kind.SPARSE_TOTAL, 0, peer)],
                 _UPDATE_PRIORITY,
-                self._codec.compute_payload_limit(mask),
+                self._compute_partial_limit(mask),
             )
         if is_recomputed and len(self._confirmed_chunks):
             graph.add_barrier(self._hash_confirmed_chunks, awaits_late=False, start=first_task)
@@ -138,10 +142,10 @@ class SparseFlow:
 
     def _add_level_tasks(self, graph: Graph, index: int) -> int:
         """Return the index of the level's last task."""
-        level, codecs = self._levels[index], (self._codec, self._request_codec)
+        level = self._levels[index]
         inputs: list[Hashable] = [_Event("kept", index)]
         inputs += [FrameKey(Kind.SPARSE_PARTIAL, 0, peer) for peer in level.sources]
-        limit = _SUMS_SIZE.size + sum(c.compute_payload_limit(level.kept_chunks) for c in codecs)
+        limit = self._compute_partial_limit(level.kept_chunks)
         graph.add_task(functools.partial(self._add_sums, index), inputs, _FORWARD_PRIORITY, limit)
 
         inputs = [_Event("returned", index + 1)]
@@ -154,6 +158,10 @@ class SparseFlow:
         inputs = [_Event("received", index)]
         return graph.add_task(self._apply_broadcast_rows, inputs, _UPDATE_PRIORITY, 0, [task])
 
+    def _compute_partial_limit(self, mask: Mask) -> int:
+        codecs = self._codec, self._request_codec
+        return _SUMS_SIZE.size + sum(codec.compute_payload_limit(mask) for codec in codecs)
+
     def _send(self, kind: Kind, peers: Iterable[int], payload: Bytes) -> None:
         for peer in peers:
             failpoints.hit("ring.sparse")
@@ -163,6 +171,7 @@ class SparseFlow:
 
     def _start_sums(self, has_gradients: bool, _: list[Any]) -> None:
         context, sums, requests = self._context, NO_ROWS, NO_ROWS
+        all_sums = None
         if has_gradients:
             sums = context.trainer.get_embedding_gradients()
             if self._fetches:
@@ -170,11 +179,15 @@ class SparseFlow:
                     raise CorruptionError("the fetched embedding rows changed before their use")
                 sums = row_requests.restore_row_numbers(context.layout, self._stored_request, sums)
             if self._summed_chunks is not None:
-                sums = self._codec.select(sums, self._summed_chunks)
+                all_sums, sums = sums, self._codec.select(sums, self._summed_chunks)
         if self._fetches:
             requests = SparseRows(self._request.rows, np.ones_like(self._request.rows))
-        context.records.gradient_checksums.append(self._codec.compute_checksum(sums))
+        context.records.gradient_checksums.append(checksum := self._codec.compute_checksum(sums))
         self._pass_up(0, _Partial(sums, requests))
+        if all_sums:
+            context.records.share_checksums.append(
+                self._pair_size * checksum - self._codec.compute_checksum(all_sums)
+            )
         if has_gradients:  # the trainer's checksum covers them until the one above takes over
             context.trainer.verify_embedding_gradients()
 
@@ -233,12 +246,35 @@ class SparseFlow:
 
     def _send_totals(self, targets: list[tuple[Mask, list[int]]], inputs: list[_Partial]) -> None:
         for mask, peers in targets:
-            payload = self._codec.encode(self._codec.select(inputs[0].sums, mask))
+            if self._confirms_rows:
+                payload = self._encode_partial(self._select_partial(inputs[0], mask))
+            else:
+                payload = self._codec.encode(self._codec.select(inputs[0].sums, mask))
             self._send(Kind.SPARSE_TOTAL, peers, payload)
 
-    def _receive_totals(self, peer: int, mask: Mask, inputs: list[Bytes]) -> None:
-        totals = _decode_from(peer, self._codec.decode, inputs[0], mask, False)
-        self._apply_totals(totals, is_owner=False)
+    def _receive_totals(self, peer: int, mask: Mask, updates: bool, inputs: list[Bytes]) -> None:
+        if self._confirms_rows:
+            totals, requests = _decode_from(peer, self._decode_partial, inputs[0], mask)
+        else:
+            totals = _decode_from(peer, self._codec.decode, inputs[0], mask, False)
+        if updates:
+            self._apply_totals(totals, is_owner=False)
+        if self._confirms_rows:
+            self._confirm_rows(requests)
+
+    def _confirm_rows(self, requests: SparseRows) -> None:
+        requests = self._request_codec.select(requests, self._routes.confirmed_chunks)
+        if len(requests.rows):
+            self._record_served_rows(self._read_rows(requests), requests)
+
+    def _read_rows(self, requests: SparseRows) -> SparseRows:
+        context, rows = self._context, requests.rows
+        state = context.held_state.describe_arrays(context.dataflow.step)
+        return SparseRows(rows, row_requests.read_compute_rows(context.layout, state, rows))
+
+    def _record_served_rows(self, rows: SparseRows, requests: SparseRows) -> None:
+        checksum = self._codec.compute_checksum(rows, requests.values)
+        self._context.records.delivered_row_checksums.append(checksum)
 
     def _finish_owned_rows(self, updates: bool, inputs: list[_Partial]) -> None:
         context, (totals, requests), level_count = self._context, inputs[0], len(self._levels)
@@ -248,13 +284,11 @@ class SparseFlow:
         if self._delivery is RowDelivery.DIFFERENCES:
             self._broadcast_rows(level_count, differences)
         elif self._fetches:
-            state = context.held_state.describe_arrays(context.dataflow.step)
-            values = row_requests.read_compute_rows(context.layout, state, requests.rows)
-            rows = SparseRows(requests.rows, values)
-            context.records.delivered_row_checksums.append(
-                self._codec.compute_checksum(rows, requests.values)
-            )
-            self._answer_requests(level_count, rows)
+            self._answer_requests(level_count, rows := self._read_rows(requests))
+            if self._confirms_rows:
+                self._confirm_rows(requests)
+            else:
+                self._record_served_rows(rows, requests)
         context.dataflow.signal(_Event("updated", 0))
 
     def _apply_totals(self, totals: SparseRows, is_owner: bool) -> SparseRows:

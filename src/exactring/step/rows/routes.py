@@ -53,6 +53,7 @@ class SparseRoutes(NamedTuple):
     replica_sources: dict[int, Mask]  # the owners that send their totals directly, and the chunks
     replica_targets: dict[int, Mask]
     missing_replicas: list[Mask]  # for each column of the holders, the owned chunks that lack it
+    confirmed_chunks: Mask  # this worker is their first replica, or their owner if they have none
 
     def list_level_peers(self) -> set[int]:
         return {peer for level in self.levels for peer in (*level.sources, *level.targets)}
@@ -106,7 +107,11 @@ def compute_sparse_routes(
     ranks = np.union1d(np.flatnonzero(computes), owners).tolist()
     levels = _list_levels(plan, ranks, rank, owners) if rank in ranks else []
     missing_replicas = [mask for mask in is_owned & ~is_present.T.copy() if mask.any()]
-    return SparseRoutes(levels, is_owned, replica_sources, replica_targets, missing_replicas)
+    first_replicas = holders[np.arange(len(holders)), is_replica.argmax(axis=1)]
+    is_confirmed = np.where(is_replica.any(axis=1), first_replicas, owners) == rank
+    return SparseRoutes(
+        levels, is_owned, replica_sources, replica_targets, missing_replicas, is_confirmed
+    )
 
 
 def _list_levels(plan: RingPlan, ranks: list[int], rank: int, owners: Int64Array) -> list[Level]:
