@@ -46,6 +46,13 @@ def postpone_every_join():
     admission.MAX_POSTPONEMENT_S = 2000
 
 
+def disable_lease_expiry():
+    """Not a bug: only a preemption then replaces the leader."""
+    from exactring.cluster.store import election
+
+    election.LEASE_DURATION_S = float("inf")
+
+
 def fix_suspicion_timeout():
     """Not a bug: short pauses in a row would otherwise lengthen the timeout."""
     from exactring.cluster.control.health import suspicion
@@ -344,6 +351,7 @@ BUGS = {
     "recurring-wrong-loss": lambda: miscompute_loss_once(itertools.count),
     "omitted-frame": omit_frames,
     "fixed-suspicion-timeout": fix_suspicion_timeout,
+    "endless-lease": disable_lease_expiry,
     "postponed-joins": postpone_every_join,
     "no-threads": refuse_threads,
     "one-copy-only": keep_one_copy,

@@ -8,8 +8,10 @@ import signal
 
 import pytest
 
+from tests.faults import faults
 from tests.faults.disks import list_events
 from tests.faults.planted_bugs import build_command
+from tests.support.commands import wait_for_status
 from tests.support.faults.failpoints import trigger_failpoint
 from tests.support.waiting import wait_until
 
@@ -153,3 +155,18 @@ def test_member_fails_at_each_phase_of_a_switch(start_cluster, action, is_leave)
         cluster.signal_hosts(signal.SIGCONT, [f"machine-{index}"])
         cluster.wait_for_all_machines()
     finish_from_memory(cluster)
+
+
+def test_silent_leader_is_replaced_before_its_lease_ends_once_the_steps_wait(start_cluster):
+    cluster = start_cluster(machine_count=4, coordinator_count=2)
+    leader = faults.find_leader(cluster)
+    [follower] = set(cluster.coordinators) - {leader}
+    cluster.kill_hosts(follower)
+    cluster.product_command = build_command("endless-lease")
+    cluster.start_hosts(follower)
+    wait_for_status(cluster.get_url(follower), lambda status: status.state == "running")
+    cluster.wait_for_progress()  # meanwhile, the follower's probe gets an answer
+    with faults.pause_hosts(cluster, leader, "machine-1"):
+        cluster.wait_for_progress(machine_count=3)
+    cluster.wait_for_all_machines()
+    cluster.finish()

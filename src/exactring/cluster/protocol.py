@@ -27,6 +27,7 @@ from exactring.system.version import UNREPORTED_VERSION
 PROTOCOL_VERSION = 6  # it covers the ring's frames too
 WORKER_PATH = "/v1/worker"
 WAITING_HEADER = "Exactring-Waiting"  # the worker has found no leader for several failure timeouts
+STALLED_HEADER = "Exactring-Stalled"  # the worker's steps have stopped
 MAX_MESSAGE_BYTES = 128 << 20  # of one WebSocket frame
 ENTRIES_PER_PAGE = 2000
 PAGE_BYTES = 2 << 20  # a page has fewer entries if they would be larger
@@ -149,6 +150,7 @@ class Welcome(Message, frozen=True):
 
     failure_timeout_s: float
     heartbeat_interval_s: float  # of the worker's heartbeats
+    leader_interval_s: float = 0.0  # between these messages
 
 
 class Refusal(Message, frozen=True):

@@ -70,7 +70,7 @@ class Candidate:
         self._crash_count = self._stall_count = 0
         self._highest_step = -1  # that an ended term has published
         self.internal_errors = InternalErrors()
-        self.guard, self._probe = guard, probe
+        self.guard, self.probe = guard, probe
         self._has_published = False  # in any term of this process
         self._job_content = msgspec.json.encode(settings.run.job)
         self._job_checksum = zlib.crc32(self._job_content)
@@ -102,7 +102,7 @@ class Candidate:
             while True:
                 await self._poll()
                 self.has_polled.set()
-                await self._probe.wait_for_death(POLL_INTERVAL_S)
+                await self.probe.wait_for_death(POLL_INTERVAL_S)
         finally:
             logging.root.removeHandler(handler)
             if self._driver is not None:
@@ -123,7 +123,7 @@ class Candidate:
             may_lead = time.monotonic() >= self._may_lead_at_s
             # It must lead to resume the job, so that its job file and options apply.
             preempted_term_id = None if store.term_id else await self.command_log.poll_resume()
-            preempted_term_id = preempted_term_id or self._probe.dead_term_id
+            preempted_term_id = preempted_term_id or self.probe.dead_term_id
             await self._storage.call_store(partial(store.poll, may_lead, preempted_term_id))
             if self.driver and self.driver.record_count and store.term_id:
                 await self.command_log.record_publication(store.term_id)

@@ -25,7 +25,7 @@ from exactring.cluster.coordinator.forwarding import FORWARDED_HEADER, Forwarder
 from exactring.cluster.coordinator.job_guard import REVISION_PATH, Revision
 from exactring.cluster.coordinator.retirement import retire_machines
 from exactring.cluster.coordinator.storage import EventLog
-from exactring.cluster.protocol import WAITING_HEADER, WORKER_PATH
+from exactring.cluster.protocol import STALLED_HEADER, WAITING_HEADER, WORKER_PATH
 from exactring.cluster.settings import CoordinatorSettings
 from exactring.cluster.status import FINAL_STATES, CheckpointHolders, Status
 from exactring.cluster.store.backend import StoreError
@@ -111,6 +111,8 @@ class HttpApi:
     async def _serve_worker(self, request: web.Request) -> web.StreamResponse:
         if (driver := self._candidate.driver) is None:
             self._candidate.waiting_workers.is_report_due |= WAITING_HEADER in request.headers
+            if STALLED_HEADER in request.headers:
+                self._candidate.probe.record_stalled_worker()
             raise web.HTTPServiceUnavailable(text="this coordinator is not the leader")
         return await driver.serve_worker(request)
 

@@ -81,6 +81,10 @@ class ControlStore:
                 self._end_term()  # another candidate may reach the store and take over
             raise
 
+    def measure_lease_age_s(self) -> float:
+        """Return for how long this candidate has seen no renewal."""
+        return self._get_time_s() - self._record_time_s
+
     def read_value(self, key: str) -> bytes | None:
         return self._backend.read(key)
 
@@ -115,7 +119,7 @@ class ControlStore:
         )
         if self._unconfirmed_write_count > _MAX_UNCONFIRMED_WRITE_COUNT and not self._is_exclusive:
             # Each such write renews the lease for the others, although this candidate never leads.
-            is_available = self._get_time_s() - self._record_time_s >= 2 * LEASE_DURATION_S
+            is_available = self.measure_lease_age_s() >= 2 * LEASE_DURATION_S
         if is_available and may_lead and self._write_lease({}):
             self.term_id, self.leader_url = self._candidate_term_id, self.url
 
@@ -152,7 +156,7 @@ class ControlStore:
         return lease
 
     def _has_lease_expired(self) -> bool:
-        return self._get_time_s() - self._record_time_s >= LEASE_DURATION_S
+        return self.measure_lease_age_s() >= LEASE_DURATION_S
 
     def _end_term(self) -> None:
         self.term_id = self.leader_url = None

@@ -2,11 +2,13 @@
 
 import logging
 import os
+import time
 from collections.abc import Callable
 
 import numpy as np
 
 from exactring.cluster.protocol import (
+    STALL_DELAY_S,
     FailureCause,
     GenerationFailed,
     Plan,
@@ -81,6 +83,13 @@ class WorkerGeneration:
         """This worker has finished a step, in this generation or in the one that it continues."""
         loop = self.step_loop
         return self._start.memory_action != "discard" or bool(loop and loop.recent_step_s)
+
+    @property
+    def is_stalled(self) -> bool:
+        """It has ended, or its step has taken much longer than the recent ones."""
+        if (loop := self.step_loop) is None:
+            return self.has_ended
+        return time.monotonic() > loop.step_started_at_s + 2 * loop.recent_step_s + STALL_DELAY_S
 
     def describe(self) -> RunningGeneration | None:
         """Return what a new leader needs to take this generation over, if it can."""

@@ -110,6 +110,7 @@ class _WorkerProcess:
             self._create_hello,
             self._open_session,
             lambda: self._departure.is_handed_over,
+            self._is_stalled,
         )
         # The caller exits the process, so the remaining tasks need no cancellation.
         timers = (
@@ -186,6 +187,10 @@ class _WorkerProcess:
             _logger.error("restarting, because the event loop is blocked")
             os._exit(RESTART_EXIT_CODE)
 
+    def _is_stalled(self) -> bool:
+        generation, job_end = self._training.generation, self._training.job_end
+        return generation is not None and generation.is_stalled and not job_end.has_received_done
+
     def _create_hello(self) -> protocol.Hello:
         settings, generation = self._resources.settings, self._training.generation
         return protocol.Hello(
@@ -214,6 +219,8 @@ class _WorkerProcess:
         self._uploader.end_upload()
         self._expects_leader = True
         self._training.job_end.has_received_done = has_job_ended = False
+        if self._is_stalled():  # a new leader must not wait to adopt that generation
+            self._heartbeat_due.set()
         if self._departure.is_announced:
             send(protocol.Leaving())
 
@@ -248,6 +255,7 @@ class _WorkerProcess:
                 if interval_s < 0.9 * resources.heartbeat_interval_s:
                     self._heartbeat_due.set()
                 resources.failure_timeout_s, resources.heartbeat_interval_s = timeout_s, interval_s
+                resources.leader_interval_s = max(interval_s, message.leader_interval_s)
                 resources.report_contact(LeaderHeard(timeout_s, self._expects_leader))
             case protocol.CoordinatorExiting():
                 self._expects_leader = False

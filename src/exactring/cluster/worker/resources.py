@@ -1,5 +1,6 @@
 """What a worker process keeps for its whole life."""
 
+import math
 import socket
 from collections.abc import Callable
 from dataclasses import dataclass, field
@@ -28,6 +29,7 @@ class Resources:
     pool: ThreadPool
     failure_timeout_s: float = DEFAULT_FAILURE_TIMEOUT_S  # the coordinator's, once it has said it
     heartbeat_interval_s: float = HEARTBEAT_INTERVAL * DEFAULT_FAILURE_TIMEOUT_S  # likewise
+    leader_interval_s: float = math.inf  # between the leader's heartbeats
     routed_host: str | None = None  # the local address that last routed to a coordinator
     supervisor: SupervisorLink = field(default_factory=SupervisorLink)
     disconnection_count: int = 0  # from leaders

@@ -28,11 +28,12 @@ class Heartbeats:
         self._context = context
         # Between a worker's heartbeats, as last announced and before that.
         self.interval_s = self._previous_interval_s = HEARTBEAT_INTERVAL * context.timeout_s
+        self._leader_interval_s = self.interval_s
         self._due_at_s = self._congested_until_s = context.now_s
         self._unsent_ids: list[int] = []
 
     def create_welcome(self) -> protocol.Welcome:
-        return protocol.Welcome(self._context.timeout_s, self.interval_s)
+        return protocol.Welcome(self._context.timeout_s, self.interval_s, self._leader_interval_s)
 
     def send_due(self, connection_ids: Collection[int]) -> None:
         """Send the leader's heartbeats, in a large cluster at half the workers' rate."""
@@ -42,7 +43,8 @@ class Heartbeats:
             size_interval_s = INTERVAL_PER_WORKER_S * len(connection_ids)
             self._previous_interval_s = self.interval_s
             self.interval_s = max(min_interval_s, size_interval_s)
-            self._due_at_s = context.now_s + max(min_interval_s, 2 * size_interval_s)
+            self._leader_interval_s = max(min_interval_s, 2 * size_interval_s)
+            self._due_at_s = context.now_s + self._leader_interval_s
             self._unsent_ids = list(connection_ids)
         welcome = self.create_welcome()
         for connection_id in self._unsent_ids[:MAX_SENT_PER_PASS]:

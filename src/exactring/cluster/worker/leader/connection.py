@@ -32,6 +32,9 @@ UNKNOWN_SIZE_RETRY_INTERVAL = 0.2
 CONNECT_TIMEOUT_FACTOR = 0.4  # may double after each timeout, up to MAX_CONNECT_TIMEOUT_FACTOR
 MAX_CONNECT_TIMEOUT_FACTOR = 4
 WAITING_TIMEOUT_FACTOR = 1  # without a leader, after which a worker tells the followers
+# In the leader's heartbeat intervals: after this silence, a stalled worker asks the followers.
+STALLED_SILENCE_LIMIT = 1.2
+_STALL_POLL_INTERVAL_S = 0.1
 HANDSHAKE_COST_S = 0.002  # the coordinator's processor time for one TLS connection, rounded up
 # Added to the connect timeout for each worker. An attempt that gives up in the coordinator's queue
 # still costs it a handshake, and so makes the others time out too.
@@ -47,10 +50,11 @@ async def maintain_connection(
     create_hello: Callable[[], protocol.Hello],
     open_session: Callable[[Send], Receive],
     is_handed_over: Callable[[], bool],
+    is_stalled: Callable[[], bool] = lambda: False,
 ) -> NoReturn:
     """Stay connected to whichever coordinator leads. Training goes on between connections."""
     async with aiohttp.ClientSession(connector=UserCheckingConnector()) as session:
-        dialer = _Dialer(resources, session, lambda: create_hello().ring_size)
+        dialer = _Dialer(resources, session, lambda: create_hello().ring_size, is_stalled)
         url, socket = await dialer.connect()
         while True:
             _update_routed_host(resources, socket)
@@ -77,9 +81,13 @@ class _Dialer:
     """Tries the coordinators in turn, with a random and growing delay between the rounds."""
 
     def __init__(
-        self, resources: Resources, session: aiohttp.ClientSession, get_ring_size: Callable[[], int]
+        self,
+        resources: Resources,
+        session: aiohttp.ClientSession,
+        get_ring_size: Callable[[], int],
+        is_stalled: Callable[[], bool],
     ) -> None:
-        self._resources, self._session = resources, session
+        self._resources, self._session, self._is_stalled = resources, session, is_stalled
         self._next_index = 0
         self._logged_problems: set[tuple[str, type]] = set()
         self._get_ring_size = (
@@ -112,6 +120,16 @@ class _Dialer:
             self._resources.report_contact(LeaderMissed(has_follower))
             round_count += 1
 
+    async def find_successor(self, leader_url: str) -> tuple[str, Socket] | None:
+        """If the steps wait, tell each follower so, and return one that has taken over."""
+        other_urls = [url for url in self._resources.settings.coordinator_urls if url != leader_url]
+        if other_urls and self._is_stalled():
+            await asyncio.sleep(self._draw_delay_s(0))
+            for url in other_urls:
+                with contextlib.suppress(aiohttp.ClientError, OSError):
+                    return url, await self._open_socket(url, CONNECT_TIMEOUT_FACTOR, False)
+        return None
+
     def _draw_delay_s(self, round_count: int) -> float:
         """Spread the workers' attempts over the time that their handshakes take a coordinator."""
         timeout_s = self._resources.failure_timeout_s
@@ -121,12 +139,13 @@ class _Dialer:
 
     async def _open_socket(self, url: str, timeout: float, is_waiting: bool) -> Socket:
         resources = self._resources
+        flags = {protocol.WAITING_HEADER: is_waiting, protocol.STALLED_HEADER: self._is_stalled()}
         queue_time_s = QUEUE_TIME_S * self._get_ring_size()
         async with asyncio.timeout(timeout * resources.failure_timeout_s + queue_time_s):
             return await self._session.ws_connect(
                 url + protocol.WORKER_PATH,
                 ssl=resources.tls.client if resources.tls else True,
-                headers={protocol.WAITING_HEADER: "1"} if is_waiting else None,
+                headers={name: "1" for name, is_set in flags.items() if is_set},
                 protocols=[SUBPROTOCOL],
                 max_msg_size=protocol.MAX_MESSAGE_BYTES,
                 timeout=aiohttp.ClientWSTimeout(ws_close=0.01),
@@ -164,9 +183,13 @@ class _Connection:
         while not self._reader.done():
             heard_at_s = self._heard_at_s
             # Short, because the first message may lower the failure timeout.
-            silence_s = INTERVALS_PER_LEADER_TIMEOUT * self._resources.heartbeat_interval_s
-            wait_s = min(heard_at_s + silence_s - self._loop.time(), 1.0)
-            if wait_s > 0:
+            interval_s = self._resources.heartbeat_interval_s
+            silence_s = self._loop.time() - heard_at_s
+            if (wait_s := min(INTERVALS_PER_LEADER_TIMEOUT * interval_s - silence_s, 1.0)) > 0:
+                early_wait_s = STALLED_SILENCE_LIMIT * self._resources.leader_interval_s - silence_s
+                if early_wait_s <= 0 and (found := await dialer.find_successor(url)):
+                    return found
+                wait_s = min(wait_s, max(early_wait_s, _STALL_POLL_INTERVAL_S))
                 await asyncio.wait([self._reader], timeout=wait_s)
                 continue
             self._search = search = asyncio.create_task(dialer.connect(is_delayed=True))
