@@ -86,6 +86,25 @@ def test_muon_and_forward_sampling_are_on_only_where_they_pay(
     assert (optimizer.algorithm, optimizer.forward_sampling) == (algorithm, has_pilot)
 
 
+@pytest.mark.parametrize(
+    ("record_count", "rates"),
+    [(10**7, ["0.016", "0.064", "0.008"]), (10**8, ["0.000905", "0.02896", "0.00724"])],
+)
+def test_a_short_muon_job_keeps_the_rates_of_adamw_for_its_other_tensors(record_count, rates):
+    data = DataSummary(
+        dataset_hash="",
+        record_count=record_count,
+        positive_count=record_count // 30,
+        numeric_column_count=40,
+        categorical_names=("key",),
+        categorical_cardinalities=(1000,),
+    )
+    optimizer = build_job(choose_settings(data), data).optimizer
+    names = "learning_rate", "embedding_learning_rate", "hidden_learning_rate"
+    assert [str(getattr(optimizer, name)) for name in names] == rates
+    assert optimizer.input_learning_rate == 2 * optimizer.hidden_learning_rate
+
+
 @pytest.mark.parametrize("record_count", [2, 499_999, 500_000, 2 * 10**9, 10**12])
 @pytest.mark.parametrize(("numeric_count", "cardinalities"), [(0, (2,)), (16_384, (10**7,))])
 def test_the_settings_are_valid_for_any_size(record_count, numeric_count, cardinalities):

@@ -45,6 +45,7 @@ class Settings(NamedTuple):
     column_dropout: Decimal
     embedding_rate_factor: Decimal = Decimal(1)  # times the default rate
     input_rate_factor: Decimal = Decimal(1)  # times learning_rate
+    base_rate_factor: Decimal = Decimal(1)  # times the default of the biases and the output layer
     input_epsilon: Decimal = Decimal(0)
     backward_sampling: bool = False
     algorithm: Algorithm = "adamw"
@@ -79,7 +80,7 @@ def choose_settings(data: DataSummary) -> Settings:
     rate = Decimal("0.016") / min(2 ** (steps // 1000).bit_length(), 16)
     if (algorithm := choose_algorithm(batch_size)) == "muon":
         rate = RATE_FACTORS[algorithm].hidden * choose_learning_rate(algorithm, steps, width)
-    return Settings(
+    settings = Settings(
         steps=steps,
         batch_size=batch_size,
         hidden_sizes=(width, width // 2),
@@ -96,6 +97,14 @@ def choose_settings(data: DataSummary) -> Settings:
         algorithm=algorithm,
         block_size=_LARGE_BLOCK_SIZE,
     )
+    if algorithm == "muon" and width == 256:
+        # Its few steps need AdamW's own rates for the tensors that keep AdamW (journal/muon.md).
+        return settings._replace(
+            base_rate_factor=Decimal(16),
+            embedding_rate_factor=Decimal("0.5"),
+            weight_decay=Decimal("0.0078125"),
+        )
+    return settings
 
 
 def choose_selection_settings(settings: Settings, data: DataSummary) -> Settings:
@@ -145,7 +154,7 @@ def build_job(
         ),
         optimizer=OptimizerSection(
             algorithm=settings.algorithm,
-            learning_rate=base_rate,
+            learning_rate=base_rate * settings.base_rate_factor,
             input_learning_rate=input_rate,
             hidden_learning_rate=settings.learning_rate,
             level_learning_rate=input_rate * factors.level / factors.input,
