@@ -17,6 +17,7 @@ The [manual](../README.md#manual) describes the present. [`bugs/`](bugs/) has th
 - [model-quality](model-quality.md): The integer model against its float32 twin.
 - [large-batch](large-batch.md): The rule for rates at 16 times the batch.
 - [muon](muon.md): A Newton-Schulz iteration that provably fits 16 bits, against an equally tuned AdamW.
+- [reference-from-the-manual](reference-from-the-manual.md): An independent implementation reproduces the ledgers, and where the manual fell short.
 - [init](init.md): Cross-validated trials, because one rule by size is not enough.
 - [column-selection](column-selection.md): Omitted columns keep first-layer weights of zero.
 - [monotonic](monotonic.md): Constraints that hold for every input, by the signs of the weights.

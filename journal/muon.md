@@ -99,3 +99,37 @@ A job of about the size that `init` writes for 10 million records (S = 180, 640 
 | Muon | 0.25 | 1.268, 1.405, 1.373 | 98% | 1.14, 1.14, 1.17 |
 | Muon | 0.125 | 1.246, 1.373, 1.333 | 99% | 1.09, 1.07, 1.10 |
 | **Muon** | **0.031** | 1.258, 1.345, 1.307 | 99% | 1.05, 1.04, 1.07 |
+
+### That comparison flattered Muon
+
+An independent check repeated it with the embedding size of 4 and the rates that `init` really writes for 11 million records, in each version. There the job above was *worse* than version 2:
+
+| Job | Rates: base, input, hidden, embedding | Decay | Loss, 10 seeds | Error of the deciles | With six constraints, 5 seeds: loss, error |
+|---|---|---|---|---|---|
+| Version 2 | 0.016, 0.016, 0.016, 0.064 | 0.25 | 2.136 | 4.1% | 2.899, 3.8% |
+| Muon, as above | 0.001, 0.016, 0.008, 0.032 | 0.031 | 2.220 | 3.8% | 2.914, 5.5% |
+| **Muon** | **0.016, 0.016, 0.008, 0.064** | **0.0078** | 2.051 | 3.3% | 2.784, 2.7% |
+
+Muon's default base rate is a sixteenth of AdamW's, but it drives the tensors that keep AdamW: the biases, the offsets and the output layer. In 684 steps they are undertrained. Each change alone, on seed 1
+without and with constraints, from losses of 1.876 and 2.199 and lowest deciles of 1.13 and 1.19:
+
+| Change | Loss | Lowest decile |
+|---|---|---|
+| Base rate 0.016 | 1.784, 2.121 | 1.12, 1.06 |
+| Embedding rate 0.1 | 1.762, 2.097 | 1.08, 1.18 |
+| Decay 0 | 1.860, 2.174 | 1.08, 1.16 |
+| Hidden rate 0.032; 0.002 | 1.821, 2.172; 1.926, 2.271 | 1.11, 1.09; 1.12, 1.14 |
+| Input rate 0.064; 0.004 | 1.836, 2.227; 2.052, 2.467 | 1.14, 1.14; 1.11, 1.19 |
+| AdamW in layer 0 | 1.907, 2.270 | 1.17, 1.12 |
+| No backward sampling | 1.807, 2.126 | 1.09, 1.18 |
+
+Raising all rates at once was too much (2.004 and 2.268). An embedding rate of 0.128 gained another 0.02, but version 2's rate is the one that real tables chose.
+
+The first plan was version 2's base rate at every size. It gained nothing at 100 million records (1.062 against 1.047, two seeds). With the rates that it gives after `--target-workers`, which also lowered the embedding rate, it lost 0.02 on each of six seeds at S = 64.
+So only the jobs of width 256, below 50 million records, have it.
+
+**The lowest decile has two causes.** Decay is one: at S = 64, seeds 1 to 3 have 1.17, 1.09 and 1.11 at 0.125, 1.09, 1.04 and 1.02 at 0.031, and 1.08, 1.04 and 1.01 at 0 (the last two with 125 warm-up steps). The rest follows the seed,
+also in version 2, which has 0.98 to 1.21 over ten seeds. Three seeds cannot rank two jobs by that one number. Its mean distance from 1 is 0.036 against version 2's 0.038 at S = 64, and 0.076 against 0.069 at 11 million records.
+
+The default of a job file stays at 0.125, since the weekly width is calibrated there. A base rate of 0.002, input and level rates of 0.008 and a decay of 0.0078 gave 0.918 against 0.934 on six seeds at S = 64,
+with lowest deciles of 0.98 to 1.06. That is the next setting to try at full scale.
