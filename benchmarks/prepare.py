@@ -35,7 +35,7 @@ _CASE = re.compile(rf"(?:({'|'.join(SHAPES)})-)?(\d+)\.(parquet|csv|csv\.gz)")
 # As for an input whose parsed rows exceed a quarter of the memory.
 _UNCACHED_PROGRAM = """
 import runpy
-from exactring.cli.imports import shorten_imports
+from exactring.system.imports import shorten_imports
 with shorten_imports():
     from exactring.ingest.scan import parsed_rows
 parsed_rows.MAX_CACHE_BYTES = 0

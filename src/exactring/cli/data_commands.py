@@ -10,7 +10,6 @@ from typing import TYPE_CHECKING, Annotated, Any, cast
 
 from typer import Argument, Option
 
-from exactring.cli.imports import shorten_imports
 from exactring.cli.options import JobArgument, JsonOption, SchedulerOption
 from exactring.cli.output import print_json
 from exactring.compat.reader_options import unquotes_exclusion_files
@@ -28,6 +27,7 @@ from exactring.ingest.options import (
     PrepareOptions,
 )
 from exactring.object_store import parse_path
+from exactring.system.imports import shorten_imports
 
 if TYPE_CHECKING:
     from exactring.ingest.prepare import PrepareResult

@@ -21,7 +21,13 @@ from distributed import Client, KilledWorker
 
 from exactring.engines import dask_worker
 from exactring.engines.dask_worker import METADATA_KEY, Call, SharedArguments
-from exactring.engines.engine import ClusterError, Engine, EngineUsageError, Result
+from exactring.engines.engine import (
+    ClusterError,
+    Engine,
+    EngineUsageError,
+    Result,
+    find_shared_arguments,
+)
 from exactring.engines.phases import add_task_times
 from exactring.engines.releases import build_checked_call
 from exactring.engines.shared_files import SHARED_NAME_PREFIX
@@ -109,7 +115,7 @@ class DaskEngine(Engine):
         """An argument that is one object in all items travels to each worker only once."""
         if not (items := list(arguments)):
             return
-        shared = {i: x for i, x in enumerate(items[0]) if all(item[i] is x for item in items)}
+        shared = find_shared_arguments(items)
         shared_id, start_s = secrets.token_hex(8), time.monotonic()
         keys, content = [METADATA_KEY, self._id, shared_id], self._pack_shared(function, shared)
         calls = [

@@ -4,17 +4,22 @@ A task is a top-level function of arguments that pickle. It may run on any machi
 and more than once, so it exchanges bulk data only through files.
 """
 
+import sys
 import threading
 from collections import deque
-from collections.abc import Callable, Generator, Hashable, Iterable, Sequence
+from collections.abc import Callable, Generator, Hashable, Iterable, Iterator, Sequence
 from concurrent.futures import CancelledError, Executor, Future, wait
+from contextlib import closing, contextmanager
 from contextvars import ContextVar
 from pathlib import Path
 from typing import Any, NamedTuple, Self, TypeVar
 
 from exactring.engines.parallel import OrderedPool
-from exactring.errors import ExactringError, InputError
+from exactring.engines.processes import ClusterError as ClusterError
+from exactring.engines.processes import ProcessPool
+from exactring.errors import InputError
 from exactring.system.background import ThreadExecutor
+from exactring.system.resources import read_available_memory_bytes
 
 Item = TypeVar("Item")
 Result = TypeVar("Result")
@@ -22,10 +27,8 @@ Result = TypeVar("Result")
 _PENDING_TASKS_PER_WORKER = 8  # so that one long task leaves no worker idle
 _MAX_SHARED_VALUE_COUNT = 8
 _MAX_BUSY_THREAD_COUNT = 12  # further threads mostly wait for the interpreter lock
-
-
-class ClusterError(ExactringError):
-    """A Dask cluster has failed. That says nothing about the input, so the command can resume."""
+_MIN_PROCESS_COUNT = 4  # fewer threads seldom do
+_MEMORY_BYTES_PER_PROCESS = 3 << 29  # twice what one needs
 
 
 class EngineUsageError(InputError):
@@ -58,6 +61,11 @@ class Engine:
     def share_file(self, path: Path) -> None:
         """Let later tasks read this local file, through shared_files.fetch_shared_file(path)."""
 
+    @contextmanager
+    def use_processes(self, module_name: str, cache_directory: Path) -> Iterator[None]:
+        """Announce tasks of module_name that are long enough to start local processes for them."""
+        yield
+
     def map_tasks(
         self, function: Callable[..., Result], arguments: Iterable[Sequence[Any]]
     ) -> Generator[Result, None, None]:
@@ -65,10 +73,11 @@ class Engine:
 
         Unless is_distributed, no task is running once the generator has ended or is closed.
         """
-        return self._map_calls(function, arguments, lambda: None)
+        return self._map_calls(self._executor, function, arguments, lambda: None)
 
     def _map_calls(
         self,
+        executor: Executor,
         function: Callable[..., Result],
         arguments: Iterable[Sequence[Any]],
         cancel_running: Callable[[], None],
@@ -82,7 +91,7 @@ class Engine:
 
         try:
             for item in arguments:
-                futures.append(self._executor.submit(function, *item))
+                futures.append(executor.submit(function, *item))
                 if len(futures) > _PENDING_TASKS_PER_WORKER * self.worker_count:
                     yield take_result()
             while futures:
@@ -143,15 +152,39 @@ class LocalEngine(Engine):
         self._pool, self._shared_values = OrderedPool(worker_count), _SharedValues()
         worker_count = self._pool.worker_count
         super().__init__(ThreadExecutor(_limit_task_count(worker_count), "task"), worker_count)
+        self._processes: tuple[ProcessPool, Executor] | None = None
 
     def close(self) -> None:
         super().close()
         self._pool.close()
 
+    @contextmanager
+    def use_processes(self, module_name: str, cache_directory: Path) -> Iterator[None]:
+        """Processes run each call of map_tasks that has a task for every one of them."""
+        count = self.worker_count
+        fitting_count = read_available_memory_bytes() // _MEMORY_BYTES_PER_PROCESS
+        if not (sys.executable and _MIN_PROCESS_COUNT <= count <= fitting_count):
+            yield
+            return
+        with (
+            closing(ProcessPool(count, module_name, cache_directory)) as pool,
+            ThreadExecutor(count, "process") as executor,
+        ):
+            self._processes = pool, executor
+            try:
+                yield
+            finally:
+                self._processes = None
+
     def map_tasks(
         self, function: Callable[..., Result], arguments: Iterable[Sequence[Any]]
     ) -> Generator[Result, None, None]:
         items = list(arguments)
+        if self._processes and len(items) >= self.worker_count:
+            pool, executor = self._processes
+            run_call, cancel_calls = pool.bind_call(function, find_shared_arguments(items))
+            yield from self._map_calls(executor, run_call, items, cancel_calls)
+            return
         indices = set(range(len(items)))
         group = _TaskGroup(self._pool, self._shared_values, indices, threading.Event())
 
@@ -167,7 +200,14 @@ class LocalEngine(Engine):
         if len(items) == 1:
             yield run_task(0, items[0])
         else:
-            yield from self._map_calls(run_task, enumerate(items), group.is_cancelled.set)
+            yield from self._map_calls(
+                self._executor, run_task, enumerate(items), group.is_cancelled.set
+            )
+
+
+def find_shared_arguments(items: Sequence[Sequence[Any]]) -> dict[int, Any]:
+    """Return by position the arguments that are one object in all items."""
+    return {i: x for i, x in enumerate(items[0]) if all(item[i] is x for item in items)}
 
 
 def map_chunks(

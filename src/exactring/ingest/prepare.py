@@ -8,7 +8,7 @@ import dataclasses
 import functools
 import re
 import shutil
-from contextlib import nullcontext
+from contextlib import ExitStack, nullcontext
 from pathlib import Path
 from typing import NamedTuple
 
@@ -52,7 +52,7 @@ from exactring.ingest.plan.duplicate_files import check_duplicate_files
 from exactring.ingest.plan.kinds import report_inferences
 from exactring.ingest.rebuild.verifier import RebuildVerifier
 from exactring.ingest.scan.downloads import DownloadLog
-from exactring.ingest.scan.stage import ScannedInput, scan_input
+from exactring.ingest.scan.stage import ScannedInput, is_worth_processes, scan_input
 from exactring.ingest.sources.listing import Inputs, Source, list_sources
 from exactring.ingest.sources.worker_paths import locate_sources
 from exactring.ingest.value_rules import build_value_rules
@@ -122,7 +122,11 @@ def _run_stages(
     options, rules = (
         parent.adopt_options(options) if parent else (options, build_value_rules(options))
     )
-    with stage_dataset(output, task_uploads) as root, downloads.confirm_errors(engine):
+    with (
+        stage_dataset(output, task_uploads) as root,
+        downloads.confirm_errors(engine),
+        ExitStack() as stack,
+    ):
         directory, scratch_directory = _reset_staging(root)
         locator, carried = None, None
         if rebuild:
@@ -164,6 +168,8 @@ def _run_stages(
                 record_downloads=None if downloads.downloads_twice else downloads.add_scan,
             )
 
+        if is_worth_processes(draft, engine.worker_count):
+            stack.enter_context(engine.use_processes(__name__, scratch_directory / "shared"))
         scanned = scan_input(
             runner, draft, options, parent, carried, scratch_directory, downloads, locator
         )

@@ -51,19 +51,17 @@ class Encoder:
     def __init__(
         self,
         preprocessing: Preprocessing,
-        vocabularies: Sequence[pa.Array] | HashedVocabularies,
+        vocabularies: Sequence[pa.Array] | Vocabularies,
         are_hashed: bool = False,
         drift_check: DriftCheck | None = None,
     ) -> None:
         self._tables = LevelTables(preprocessing.numeric_columns)
         self.statistics: TrainingStatistics | None = None  # if set, it receives the rows too
         self._drift_check, self._aliases = drift_check, None
-        if isinstance(vocabularies, HashedVocabularies):
-            self._vocabularies: Vocabularies = vocabularies
-        else:
-            self._vocabularies = Vocabularies(vocabularies)
-            if not are_hashed and drift_check is not None:
-                self._aliases = _build_aliases(vocabularies)
+        if not isinstance(vocabularies, Vocabularies):
+            self._aliases = None if are_hashed or not drift_check else _build_aliases(vocabularies)
+            vocabularies = Vocabularies(vocabularies)
+        self._vocabularies = vocabularies
         names = [column.name for column in preprocessing.categorical_columns]
         self._hashed_names = build_text_array(names) if are_hashed else None
 

@@ -11,6 +11,7 @@ import numpy as np
 
 from exactring.datasets.manifest import Preprocessing
 from exactring.engines.engine import load_shared
+from exactring.engines.shared_files import load_on_machine
 from exactring.engines.task_runner import Completed, Task, TaskRunner
 from exactring.ingest.distributions.drift import DriftCheck
 from exactring.ingest.distributions.sample_indices import choose_sample_indices, take_sample
@@ -25,7 +26,7 @@ from exactring.ingest.encode.part_writer import (
     write_part,
 )
 from exactring.ingest.fit.checks.label_leaks import SAMPLE_ROW_COUNT
-from exactring.ingest.fit.vocabularies.stage import read_lookup_keys, read_stored_categories
+from exactring.ingest.fit.vocabularies.stage import build_lookup_table, read_stored_categories
 from exactring.ingest.scan.downloads import ExpectedObject, confirm_downloads
 from exactring.ingest.scan.parsed_rows import ParsedRows
 from exactring.ingest.scan.parsing import ScanPlan
@@ -130,6 +131,6 @@ def _encode_scan(
 
 
 def _load_encoder(plan: EncodePlan) -> tuple[Encoder, DriftCheck | None]:
-    vocabularies = read_lookup_keys(plan.vocabulary_paths)
+    vocabularies = load_on_machine(build_lookup_table, plan.vocabulary_paths)
     encoder = Encoder(plan.preprocessing, vocabularies, are_hashed=plan.has_stored_vocabularies)
     return encoder, plan.build_drift_check(None)

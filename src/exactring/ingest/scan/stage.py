@@ -38,6 +38,7 @@ Evidence = TypeVar("Evidence")
 # Small splits share a task. The grouping does not depend on the workers, so neither do the parts.
 MIN_TASK_CELL_COUNT = 1 << 20
 _MAX_TASK_COUNT = 4000
+MIN_PROCESS_CELL_COUNT = 1 << 27  # with fewer, the imports cost more than processes gain
 
 
 class ScannedInput(NamedTuple):
@@ -106,6 +107,12 @@ def scan_input(
         classes = (item for total in totals for item in total.result.classes)
         if not (uncertain_names := list_uncertain_names(read_plan, classes)):
             return ScannedInput(plan, scans, totals, downloads)
+
+
+def is_worth_processes(plan: ReadPlan, process_count: int) -> bool:
+    cell_count = len(plan.spellings) * sum(split.row_count or 0 for split in plan.splits)
+    has_files = all(source.table is None for source in plan.sources)
+    return has_files and len(plan.splits) >= process_count and cell_count >= MIN_PROCESS_CELL_COUNT
 
 
 def list_refused_sentinels(

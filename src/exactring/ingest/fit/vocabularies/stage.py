@@ -5,7 +5,6 @@ input does not mention stays, because the input may hold only new records.
 """
 
 import dataclasses
-import os
 from collections.abc import Sequence
 from pathlib import Path
 
@@ -21,6 +20,7 @@ from exactring.datasets.manifest import (
     get_vocabulary_name,
 )
 from exactring.engines.engine import Engine
+from exactring.engines.parallel import OrderedPool
 from exactring.engines.shared_files import create_task_directory
 from exactring.engines.task_files import (
     TaskFileWriter,
@@ -45,7 +45,7 @@ from exactring.ingest.fit.vocabularies.stored import (
     refuse_respelling,
 )
 from exactring.ingest.fit.vocabularies.totals import KeyTotals
-from exactring.ingest.fit.vocabularies.vocabulary import list_first_rows
+from exactring.ingest.fit.vocabularies.vocabulary import Vocabularies, list_first_rows
 from exactring.ingest.keys.accounting import Account
 from exactring.ingest.keys.erasure import find_erased_keys
 from exactring.ingest.keys.key_hashes import hash_keys
@@ -55,6 +55,8 @@ from exactring.ingest.values.key_tables import KeyTable
 from exactring.job.arrays import Int64Array
 from exactring.object_store.exclusive_upload import DirectoryUpload
 from exactring.system.files import write_durably
+
+_DOWNLOAD_THREAD_COUNT = 4
 
 
 @dataclasses.dataclass(frozen=True, kw_only=True)
@@ -89,15 +91,14 @@ def fit_vocabularies(
     return [Completed(item, path) for items, path in completed for item in items]
 
 
-def read_lookup_keys(paths: Sequence[Path]) -> list[pa.Array]:
-    """Return the keys of each new vocabulary, which spare hashing the cells, or else its lines."""
+def build_lookup_table(paths: Sequence[Path]) -> Vocabularies:
+    """It has the keys of each new vocabulary, which spare hashing the cells, or else its lines."""
 
     def read_keys(index: int) -> pa.Array:
         return unpack_texts(*read_shared_entry(paths[index], f"keys-{index}"))
 
-    # The workers of a machine start with different columns, and so share the downloads.
-    keys = {index: read_keys(index) for index in np.roll(range(len(paths)), os.getpid()).tolist()}
-    return [keys[index] for index in range(len(paths))]
+    with OrderedPool(_DOWNLOAD_THREAD_COUNT) as pool:
+        return Vocabularies(list(pool.map_items(read_keys, range(len(paths)))))
 
 
 def read_stored_categories(path: Path, index: int) -> Int64Array:

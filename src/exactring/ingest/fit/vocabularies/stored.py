@@ -12,7 +12,7 @@ from exactring.datasets.manifest import (
     get_vocabulary_name,
 )
 from exactring.engines.engine import Engine, load_shared
-from exactring.engines.shared_files import fetch_shared_file
+from exactring.engines.shared_files import fetch_shared_file, load_on_machine
 from exactring.errors import InputError
 from exactring.ingest.distributions.calendar_ranges import are_period_keys
 from exactring.ingest.distributions.drift import exceeds_refusal_limit
@@ -49,7 +49,7 @@ class StoredVocabularies(NamedTuple):
 
     def find_categories(self, keys: pa.Array, column_indices: Int32Array) -> Int32Array:
         names = build_text_array(column.name for column in self.columns).take(column_indices)
-        table = load_shared(_build_table, self)
+        table: Vocabularies = load_shared(load_on_machine, _build_table, self)
         return table.find_categories(hash_keys(names, keys), column_indices)
 
 
