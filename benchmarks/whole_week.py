@@ -24,6 +24,7 @@ SAMPLES_PER_RECORD = 1.3
 # `init` writes a smaller model, with other rates. See docs/reference/model-quality.md.
 WEEKLY_SETTINGS = {
     "global_batch_size": 2_097_152,
+    "block_size": 256,
     "hidden_sizes": list(WORKLOADS["weekly"].hidden_sizes),
     "embedding_size": EMBEDDING_SIZE,
     "algorithm": '"muon"',

@@ -18,3 +18,34 @@ No host here has the disk for 2 billion rows (183 GB, and 215 GB of dataset), or
 4. Do 16 other machines reach the verdict `complete`, and how long do `verify`, `rebuild` and the replay take?
 
 The 64 machines are released before the audit starts. Its store is on one-core machines, because the disks of 16 cannot hold the table, the dataset and their caches.
+
+## The first run: training from the store is the largest wait
+
+At commit 6846d35c, on 64 x 8 cores with AVX-512 VNNI and one more machine for the coordinator, the scheduler and the store's master. Five workers were stable. Every 30 s, one machine lost its
+training and Dask processes for 5 s. The run was stopped at step 61, because it would have taken over 25 minutes more without faults.
+
+| Stage | Result |
+|---|---|
+| `prepare` | 204 s: scan 53, count 15, fit 15, encode 78, store 16, the rest 27. The tasks of the scan fill 512 cores for 36 s, those of encoding for 48 s |
+| `init` | 7.8 s |
+| Until the first step | 115 s. Shard downloads and their second copies, 4.5 GB a machine, filled the links. Four starts were each ended by the next crash, or by a silent link |
+| A step without faults | 1.1 to 1.5 s, against 0.43 s with the synthetic source, on other and faster machines |
+| A crash; a join | 6 to 10 s; 4 to 5 s. Of that, 1.5 to 6.5 s were the first read of records. The following steps took 2.5 s on average |
+
+The compute threads were 5% busy. Fetching the pages of four steps took 0.8 to 1.0 s: they came from about 2,000 shard files, and each was opened and read from Python. The slowest machine's wait stalled all.
+
+The wrong guess was that the page path had headroom. It had been measured on one host with a dataset of 1.1 GB and no arithmetic, and every step on real machines had used the synthetic source. The rehearsal could not show it either:
+with four machines and shared cores, arithmetic hid the reads.
+
+### Larger blocks for a larger batch
+
+`--target-workers` had kept blocks of 16 records, which are 131,072 random reads a step. Larger blocks can cost quality if the table is sorted, so that was measured first: 10 million synthetic loans in three orders,
+the job of `init` (671 steps of 25,344), 3 million held-out loans, one run each.
+
+| Sorted by | Log loss, blocks of 16 | 64 | 256 |
+|---|---|---|---|
+| Month, with drift | 0.126669 | -0.013% | -0.006% |
+| Branch, a category with an effect | 0.126648 | +0.044% | +0.047% |
+| The label | 0.126732 | -0.023% | +0.144% |
+
+Those batches have only 99 blocks of 256. The rule now keeps 8,192 blocks in a batch, twice as many as the reference job has, which gives the weekly job blocks of 256. Its effect on a sorted table of full size was not measured.

@@ -34,7 +34,7 @@ def test_the_advised_keys_give_the_scaled_job_which_needs_no_further_change(tmp_
         "numerics_version": 3,
         "steps": 1250,
         "global_batch_size": 2_097_152,
-        "data.block_size": 16,
+        "data.block_size": 256,
         "optimizer.algorithm": "muon",
         "optimizer.forward_sampling": True,
         "optimizer.learning_rate": 0.001,

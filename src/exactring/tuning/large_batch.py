@@ -31,6 +31,7 @@ _RATE_EXPONENT, _EMBEDDING_RATE_EXPONENT = Decimal("0.5"), Decimal("0.25")
 _DENSE_RATE_NAMES = [f"{prefix}learning_rate" for prefix in ("", "input_", "hidden_", "level_")]
 _MAX_RATE = Decimal("0.0625")  # a job with a higher one keeps it
 _WARMUP_DIVISOR = 10
+_BLOCKS_PER_STEP = 8192  # each is a random read from another machine (journal/whole-week.md)
 
 
 def choose_batch_factor(job: Job, worker_count: int) -> int:
@@ -70,8 +71,10 @@ def scale_job(job: Job, worker_count: int) -> Job:
         rate = _scale_rate(pilot["learning_rate"], factor, _RATE_EXPONENT)
         keys["pilot"] = pilot | {"learning_rate": rate}
     assert optimizer.embedding_learning_rate
+    batch_size = factor * job.global_batch_size
+    block_size = max(job.block_size, batch_size // _BLOCKS_PER_STEP)
     return upgrade_job(
-        replace(job, steps=steps, global_batch_size=factor * job.global_batch_size),
+        replace(job, steps=steps, global_batch_size=batch_size, block_size=block_size),
         algorithm="muon",
         embedding_learning_rate=_scale_rate(
             optimizer.embedding_learning_rate, factor, _EMBEDDING_RATE_EXPONENT
