@@ -1,16 +1,20 @@
 """Tasks on a real scheduler and real workers."""
 
+import math
 import operator
 import shutil
 import signal
+from collections import Counter
 from pathlib import Path
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
 
 import exactring
-from exactring.engines import dask_engine
+from exactring.engines import dask_engine, dask_stage
 from exactring.engines.engine import ClusterError
+from exactring.engines.phases import record_phases
 from exactring.engines.selection import open_engine
 from exactring.engines.shared_files import fetch_shared_file
 from exactring.errors import InputError
@@ -18,7 +22,12 @@ from exactring.ingest.dataset_output import is_io_error
 from exactring.ingest.sources.arrow_reader import read_parquet_schema
 from exactring.ingest.sources.listing import Source
 from exactring.system.version import VERSION
-from tests.support.dask_clusters import DaskCluster, kill_worker, signal_first_worker
+from tests.support.dask_clusters import (
+    DaskCluster,
+    block_first_worker,
+    kill_worker,
+    signal_first_worker,
+)
 from tests.support.ports import find_free_ports
 
 
@@ -58,7 +67,7 @@ def test_large_argument_and_shared_file_bypass_the_scheduler(cluster, tmp_path):
 
 
 def test_task_of_a_paused_worker_is_repeated(cluster, tmp_path, monkeypatch):
-    monkeypatch.setattr(dask_engine, "MIN_STRAGGLER_TIMEOUT_S", 0.5)
+    monkeypatch.setattr(dask_stage, "MIN_STRAGGLER_TIMEOUT_S", 0.5)
     monkeypatch.setattr(dask_engine, "BROADCAST_TIMEOUT_S", 0.5)
     tasks = [(tmp_path / "marker", signal.SIGSTOP, index) for index in range(6)]
     try:
@@ -119,7 +128,7 @@ def test_unusable_scheduler_options_are_named(monkeypatch):
 
 @pytest.mark.slow
 def test_all_tasks_of_a_paused_worker_are_repeated_by_one_other(tmp_path, monkeypatch):
-    monkeypatch.setattr(dask_engine, "MIN_STRAGGLER_TIMEOUT_S", 0.5)
+    monkeypatch.setattr(dask_stage, "MIN_STRAGGLER_TIMEOUT_S", 0.5)
     monkeypatch.setattr(dask_engine, "BROADCAST_TIMEOUT_S", 0.5)
     environment = {"DASK_DISTRIBUTED__SCHEDULER__WORKER_SATURATION": "inf"}  # it gets half of them
     tasks = [(tmp_path / "marker", signal.SIGSTOP, index) for index in range(12)]
@@ -129,3 +138,27 @@ def test_all_tasks_of_a_paused_worker_are_repeated_by_one_other(tmp_path, monkey
     ):
         assert list(engine.map_tasks(signal_first_worker, tasks)) == list(range(12))
         assert len(cluster.client.nthreads()) == 2  # Dask itself has not removed it
+
+
+@pytest.mark.slow
+def test_late_task_gets_a_copy_before_any_timeout(tmp_path, monkeypatch):
+    monkeypatch.setattr(dask_stage, "MIN_STRAGGLER_TIMEOUT_S", math.inf)
+    monkeypatch.setattr(dask_stage, "MIN_BACKUP_WORKER_COUNT", 2)
+    monkeypatch.setattr(dask_stage, "_BACKUP_DIVISOR", 1)
+    tasks = [(tmp_path / "marker", index) for index in range(9)]
+    with DaskCluster(tmp_path, 2) as cluster, open_engine(cluster.address, None) as engine:
+        with record_phases() as phases:
+            assert list(engine.map_tasks(block_first_worker, tasks)) == list(range(9))
+        assert phases[0].tasks[0].submission_count > 1
+        # The scheduler still knows that the first copy occupies its worker.
+        assert any(cluster.client.processing().values())
+
+
+def test_few_tasks_go_to_distinct_fast_hosts():
+    processing = {f"tcp://10.0.0.{host}:{port}": () for host in range(6) for port in range(4)}
+    client = Mock(processing=lambda: processing | {"tcp://10.0.0.5:0": ("busy",)})
+    client.map.side_effect = lambda _, calls, **options: [Mock() for _ in calls]
+    counts = Counter({f"10.0.0.{host}": host for host in range(6)})
+    dask_stage.Stage(client, Mock(), "fit", [b""] * 4, len(processing), counts).start_tasks()
+    expected = ["tcp://10.0.0.5:1", "tcp://10.0.0.4:0", "tcp://10.0.0.3:0", "tcp://10.0.0.5:2"]
+    assert client.map.call_args.kwargs["workers"] == expected

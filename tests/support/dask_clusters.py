@@ -4,6 +4,7 @@ import os
 import signal
 import subprocess
 import sys
+import threading
 
 from distributed import Client
 
@@ -76,3 +77,12 @@ def signal_first_worker(marker, signal_number, value):
 
 def kill_worker():
     os.kill(os.getpid(), signal.SIGKILL)
+
+
+def block_first_worker(marker, value):
+    """A task. It never ends in the worker that creates the file marker."""
+    try:
+        marker.touch(exist_ok=False)
+    except FileExistsError:
+        return value
+    return threading.Event().wait()

@@ -1,25 +1,22 @@
 """Running tasks on a Dask cluster (journal/dask-engine.md)."""
 
-import asyncio
-import functools
 import logging
 import pickle
-import queue
-import random
 import secrets
 import shutil
-import statistics
 import tempfile
 import time
+from collections import Counter
 from collections.abc import Callable, Generator, Iterable, Iterator, Sequence
 from concurrent.futures import CancelledError
 from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Any
 
-from distributed import Client, KilledWorker
+from distributed import Client
 
 from exactring.engines import dask_worker
+from exactring.engines.dask_stage import POLL_INTERVAL_S, Stage
 from exactring.engines.dask_worker import METADATA_KEY, Call, SharedArguments
 from exactring.engines.engine import (
     ClusterError,
@@ -39,13 +36,7 @@ from exactring.system.files import hash_file, replace_durably
 CONNECT_TIMEOUT_S = 10.0
 WORKER_TIMEOUT_S = 120.0  # for a cluster without workers, which may be starting
 BROADCAST_TIMEOUT_S = 5.0  # a worker that has not answered by then is checked by its tasks
-# The last tasks of a stage are repeated once none has ended for this long, and for this multiple
-# of their median duration. Dask itself waits five minutes for a silent worker.
-MIN_STRAGGLER_TIMEOUT_S, STRAGGLER_FACTOR = 10.0, 3
-_MAX_COPY_COUNT = 4  # of one task
 _MAX_METADATA_BYTES = 256 << 10  # the scheduler sends these to every worker
-_POLL_INTERVAL_S = 1.0
-_Outcome = tuple[bytes, int, float] | BaseException  # the result of run_call, or its error
 
 
 class DaskEngine(Engine):
@@ -53,6 +44,7 @@ class DaskEngine(Engine):
 
     def __init__(self, address: str) -> None:
         self._address, self._copies = address, dict[str, Path]()
+        self._finished_counts = Counter[str]()
         self._exchange_directory: Path | None = None
         self._run_checked = build_checked_call(dask_worker.__name__)
         logging.getLogger("distributed.client").setLevel(logging.CRITICAL)  # we raise its errors
@@ -124,22 +116,28 @@ class DaskEngine(Engine):
         ]
         named = shared[0] if callable(shared.get(0)) else function  # TaskRunner wraps its tasks
         name = getattr(named, "__name__", "task").strip("_")
-        stage = _Stage(
-            self._client, self._run_checked, f"{name}-{shared_id}", list(map(pickle.dumps, calls))
+        stage = Stage(
+            self._client,
+            self._run_checked,
+            f"{name}-{shared_id}",
+            list(map(pickle.dumps, calls)),
+            self.worker_count,
+            self._finished_counts,
         )
         try:
             with self._translate_errors():
                 self._client.set_metadata(keys, content)
-                stage.submit_tasks(range(len(items)))
+                stage.start_tasks()
             for index in range(len(items)):
                 with self._translate_errors():
                     while index not in stage.outcomes:
                         if not stage.collect_outcome():
                             self.worker_count = self._wait_for_workers()
-                            stage.repeat_stragglers()
-                if isinstance(outcome := stage.outcomes.pop(index), BaseException):
-                    raise outcome
-                yield dask_worker.unpack_value(*outcome[:2])
+                        stage.repeat_stragglers()
+                result, error = stage.outcomes.pop(index)
+                if error:
+                    raise error
+                yield result
         finally:
             add_task_times(name, start_s, stage.durations_s, stage.submission_count)
             with suppress(ClusterError), self._translate_errors():
@@ -165,7 +163,7 @@ class DaskEngine(Engine):
                     f"--scheduler {self._address} has had no worker for {WORKER_TIMEOUT_S:g} s; "
                     f"start some with `dask worker {self._address}`"
                 )
-            time.sleep(_POLL_INTERVAL_S / 4)
+            time.sleep(POLL_INTERVAL_S)
         return int(count)
 
     def _delete_other_metadata(self) -> list[str]:
@@ -210,76 +208,3 @@ class DaskEngine(Engine):
             if self._client.status == "running":
                 raise
             raise ClusterError(message) from error
-
-
-class _Stage:
-    """The tasks of one call of map_tasks. The first copy of a task that ends gives its outcome."""
-
-    def __init__(
-        self, client: Any, run_checked: Callable[..., Any], name: str, calls: Sequence[bytes]
-    ) -> None:
-        self._client, self._name, self._calls = client, name, calls
-        self._run_task = functools.partial(run_checked, "run_call")
-        self._futures: dict[int, list[Any]] = {}  # of the unfinished tasks
-        self._finished: queue.SimpleQueue[tuple[int, _Outcome]] = queue.SimpleQueue()
-        self.submission_count, self._progress_s, self.durations_s = 0, 0.0, list[float]()
-        self.outcomes: dict[int, _Outcome] = {}
-
-    def submit_tasks(self, indices: Sequence[int], workers: Sequence[str] | None = None) -> None:
-        futures = self._client.map(
-            self._run_task,
-            [self._calls[index] for index in indices],
-            key=[(self._name, index, self.submission_count) for index in indices],
-            workers=workers,
-            allow_other_workers=workers is not None,
-        )
-        self.submission_count, self._progress_s = self.submission_count + 1, time.monotonic()
-        for index, future in zip(indices, futures, strict=True):
-            self._futures.setdefault(index, []).append(future)
-            self._client.loop.add_callback(self._receive_outcome, index, future)
-
-    def collect_outcome(self) -> bool:
-        """Return False if no task has ended within _POLL_INTERVAL_S."""
-        try:
-            index, outcome = self._finished.get(timeout=_POLL_INTERVAL_S)
-        except queue.Empty:
-            return False
-        if futures := self._futures.pop(index, None):
-            self.outcomes[index], self._progress_s = outcome, time.monotonic()
-            if not isinstance(outcome, BaseException):
-                self.durations_s.append(outcome[2])
-            if len(futures) > 1:
-                self._client.cancel(futures)
-        return True
-
-    def repeat_stragglers(self) -> None:
-        timeout_s = STRAGGLER_FACTOR * statistics.median(self.durations_s or [0])
-        timeout_s = max(MIN_STRAGGLER_TIMEOUT_S, timeout_s)
-        max_count = min(_MAX_COPY_COUNT - 1, (time.monotonic() - self._progress_s) / timeout_s)
-        if due := sorted((len(x), i) for i, x in self._futures.items() if len(x) <= max_count):
-            idle = [worker for worker, keys in self._client.processing().items() if not keys]
-            if indices := [index for _, index in due[: len(idle)]]:
-                self.submit_tasks(indices, random.sample(idle, len(indices)))
-
-    def cancel_tasks(self) -> None:
-        if self._futures:
-            self._client.cancel([future for items in self._futures.values() for future in items])
-
-    async def _receive_outcome(self, index: int, future: Any) -> None:
-        """Each download has its own coroutine, so that a silent worker does not block the rest."""
-        try:
-            outcome = await future
-        except KilledWorker as error:
-            outcome = ClusterError(
-                f"{error.allowed_failures + 1} Dask workers died while they ran task {index} of "
-                f"{self._name}, the last at {error.last_worker.address}; see their logs, and check "
-                "their --memory-limit"
-            )
-        except (CancelledError, asyncio.CancelledError) as error:
-            outcome = ClusterError(f"the Dask scheduler has stopped or cancelled a task: {error}")
-        except ImportError as error:
-            outcome = EngineUsageError(str(error))
-        except Exception as error:
-            is_raised_by_task = future.status == "error"
-            outcome = error if is_raised_by_task else ClusterError(f"Dask has failed: {error!r}")
-        self._finished.put((index, outcome))

@@ -18,6 +18,7 @@ from exactring.system.allocator import configure_allocator
 
 METADATA_KEY = "exactring"  # of the scheduler, below which each engine keeps its shared arguments
 _MAX_SHARED_ARGUMENT_COUNT = 2
+CallResult = tuple[bytes, int, float, str]  # a Packed result, its duration and its worker's address
 
 
 class Packed(NamedTuple):
@@ -50,15 +51,15 @@ def unpack_value(content: bytes, raw_byte_count: int) -> Any:
     return pickle.loads(pa.decompress(content, raw_byte_count, "zstd"))
 
 
-def run_call(content: bytes) -> tuple[bytes, int, float]:
-    """content is a pickled Call. Returns the fields of its Packed result, and its duration."""
+def run_call(content: bytes) -> CallResult:
+    """content is a pickled Call."""
     start_s = time.monotonic()
     call: Call = pickle.loads(content)
     files, function, shared = _load_shared_arguments(call.engine_id, call.shared_id)
     arguments, token = shared | call.arguments, worker_files.set(files)
     try:
         result = function(*map(arguments.get, range(len(arguments))))
-        return *pack_value(result), time.monotonic() - start_s
+        return *pack_value(result), time.monotonic() - start_s, get_worker().address
     finally:
         worker_files.reset(token)
 
