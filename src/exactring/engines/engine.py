@@ -4,13 +4,14 @@ A task is a top-level function of arguments that pickle. It may run on any machi
 and more than once, so it exchanges bulk data only through files.
 """
 
+import functools
 import sys
 import threading
 from collections import deque
 from collections.abc import Callable, Generator, Hashable, Iterable, Iterator, Sequence
 from concurrent.futures import CancelledError, Executor, Future, wait
 from contextlib import closing, contextmanager
-from contextvars import ContextVar
+from contextvars import ContextVar, copy_context
 from pathlib import Path
 from typing import Any, NamedTuple, Self, TypeVar
 
@@ -18,7 +19,7 @@ from exactring.engines.parallel import OrderedPool
 from exactring.engines.processes import ClusterError as ClusterError
 from exactring.engines.processes import ProcessPool
 from exactring.errors import InputError
-from exactring.system.background import ThreadExecutor
+from exactring.system.background import ThreadExecutor, start_daemon_call
 from exactring.system.resources import read_available_memory_bytes
 
 Item = TypeVar("Item")
@@ -74,6 +75,19 @@ class Engine:
         Unless is_distributed, no task is running once the generator has ended or is closed.
         """
         return self._map_calls(self._executor, function, arguments, lambda: None)
+
+    def overlap_stages(
+        self, first: Callable[[], Item], second: Callable[[], Result]
+    ) -> tuple[Item, Result]:
+        """Call both, which run too few tasks for a cluster. An error of first takes precedence."""
+        if not self.is_distributed:
+            return first(), second()
+        future = start_daemon_call(functools.partial(copy_context().run, second), "stage")
+        try:
+            return first(), future.result()
+        except Exception:
+            wait([future])  # the caller deletes the tasks' files
+            raise
 
     def _map_calls(
         self,

@@ -7,6 +7,7 @@ gets the stored result of each task that it has already run.
 
 import hashlib
 import os
+import threading
 import time
 import typing
 from collections.abc import Callable, Generator, Sequence
@@ -21,6 +22,7 @@ from exactring.engines.serialization import EncodedValue, decode_value, encode_v
 from exactring.engines.shared_files import create_task_directory
 from exactring.engines.task_files import upload_task_file
 from exactring.object_store import S3Path
+from exactring.system.background import start_daemon_call
 from exactring.system.decoding import DECODE_ERRORS
 from exactring.system.files import create_directory, hash_file, sync_directory, write_durably
 
@@ -56,6 +58,7 @@ class TaskRunner:
     Without a fingerprint it saves no checkpoint. The workers of a distributed engine must see
     directory, unless store_directory is given for the tasks' files. The caller deletes both.
     Without has_files, no task writes to its path, and only the client uses directory.
+    Several threads may call run_tasks, with different functions.
     """
 
     def __init__(
@@ -74,6 +77,7 @@ class TaskRunner:
         self._start_s = self._saved_s = time.monotonic()
         self._results: dict[str, Any] = {}
         self._unsaved_keys: list[str] = []
+        self._lock = threading.Lock()
         self.restored_paths: set[Path] = set()  # of the tasks whose result is a checkpoint's
         create_directory(directory)
         try:
@@ -103,7 +107,7 @@ class TaskRunner:
         """
         stage_hash = hash_value((self._checkpoint.fingerprint, function.__name__, stage_identity))
         keys = [hash_value((stage_hash, task.identity)) for task in tasks]
-        for key in self._stored.keys() & keys:
+        for key in filter(self._stored.__contains__, keys):
             result = decode_value(self._stored.pop(key), typing.get_type_hints(function)["return"])
             if is_intact(result):
                 self._results[key] = result
@@ -117,11 +121,12 @@ class TaskRunner:
             for key in keys:
                 if key not in self._results:
                     self._results[key], has_object = next(results)
-                    if has_object:
-                        self._checkpoint.object_names.add(key)
-                    self._unsaved_keys.append(key)
-                    if is_checkpoint_due(self._start_s, self._saved_s):
-                        self._save_checkpoint()
+                    with self._lock:
+                        if has_object:
+                            self._checkpoint.object_names.add(key)
+                        self._unsaved_keys.append(key)
+                        if is_checkpoint_due(self._start_s, self._saved_s):
+                            self._save_checkpoint()
                 yield Completed(self._results[key], self._file_directory / key)
 
     def split_batches(self, paths: list[Path]) -> list[list[Path]]:
@@ -134,7 +139,10 @@ class TaskRunner:
         return {self._file_directory / key for key in self._results}
 
     def delete_files(self, paths: Sequence[Path]) -> None:
-        """Delete the files of tasks. Every task that reads one of them must have run."""
+        """Delete the files of tasks. Every task that reads one of them must have run.
+
+        Objects are deleted in the background, and the caller deletes those that remain at the end.
+        """
         hashes = [self._checkpoint.file_hashes.pop(path.name, None) for path in paths]
         objects = [path for path in paths if path.name in self._checkpoint.object_names]
         self._checkpoint.object_names -= {path.name for path in objects}
@@ -143,7 +151,7 @@ class TaskRunner:
         if isinstance(self._file_directory, S3Path):
             starts = range(0, len(objects), _DELETION_BATCH_SIZE)
             batches = [(objects[start:][:_DELETION_BATCH_SIZE],) for start in starts]
-            list(self.engine.map_tasks(_delete_files, batches))
+            start_daemon_call(lambda: list(self.engine.map_tasks(_delete_files, batches)), "delete")
         else:
             _delete_files(paths)
 

@@ -57,10 +57,6 @@ def fit_preprocessing(
         for scan in scanned.scans:
             rounding.add_errors(*scan.result.weight_errors)
         rounding.check_errors(options.weight, read_plan.rules.weight_scale or 1, warn)
-    if parent is None:
-        numeric_columns = _fit_levels(runner, scanned, options, warn)
-    else:
-        numeric_columns = parent.files.preprocessing.numeric_columns
     vocabulary_plan = VocabularyPlan(
         spellings={name: read_plan.spellings[name] for name in plan.categorical_names},
         options=dataclasses.replace(options, excluded_filters=()),
@@ -70,7 +66,15 @@ def fit_preprocessing(
         stored=plan.vocabularies,
         histograms=parent.files.profile.split_histograms if parent else None,
     )
-    vocabularies = fit_vocabularies(runner, vocabulary_plan, [x.path.name for x in scanned.scans])
+    identity = [scan.path.name for scan in scanned.scans]
+    numeric_columns, vocabularies = runner.engine.overlap_stages(
+        lambda: (
+            parent.files.preprocessing.numeric_columns
+            if parent
+            else _fit_levels(runner, scanned, options, warn)
+        ),
+        lambda: fit_vocabularies(runner, vocabulary_plan, identity),
+    )
     for result, _ in vocabularies:
         if account is not None:
             account.erased_key_counts.update(result.erased_key_counts)
