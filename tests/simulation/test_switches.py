@@ -2,9 +2,10 @@
 
 import pytest
 
+from exactring.cluster.control.copies import return_wait
 from tests.simulation.scaling import count_events, kill_machines, run_until_event
 from tests.simulation.world import run_for
-from tests.support.simulation.correlated_faults import list_holders
+from tests.support.simulation.correlated_faults import create_world, list_holders, run_until_step
 from tests.support.simulation.gray_failures import get_status
 from tests.support.simulation.handover import list_exit_codes, terminate_machines
 from tests.support.simulation.steady_worlds import create_steady_world
@@ -71,3 +72,38 @@ def test_machines_that_hold_all_copies_of_a_chunk_leave_without_a_recomputation(
     assert list_exit_codes(world, names) == [0] * 3
     starts = [line for line in world.trace if " generation_started " in line]
     assert len(starts) == 2 and all("'memory'" in line for line in starts)
+
+
+def crash_machine_with_a_large_share(monkeypatch):
+    monkeypatch.setattr(return_wait, "SHARE_BYTES_PER_S", 1)
+    world = create_world(9, 2000, archive_interval=10, spare_copies=0)
+    world.clock.draw_delay_s = lambda: world.clock.random.uniform(0, 0.004)
+    run_until_step(world, 15)
+    kill_machines(world, names := list_holders(world)[:1])
+    world.trace.clear()
+    run_for(world, 0.75 * return_wait.MAX_WAIT_IN_TIMEOUTS * world.timeout_s)
+    assert count_events(world, "repair_started") == count_events(world, "preparation_started") == 0
+    return world, names[0]
+
+
+def test_large_share_is_not_copied_if_its_machine_returns(monkeypatch):
+    world, name = crash_machine_with_a_large_share(monkeypatch)
+    world.start_workers(name)
+    run_for(world, 3 * world.timeout_s)
+    assert (get_status(world).machine_count, count_events(world, "generation_ended")) == (9, 2)
+    assert {len(world.list_copies(10, chunk)) for chunk in range(world.chunk_count)} == {3}
+
+
+def test_large_share_is_copied_if_its_machine_stays_away(monkeypatch):
+    world, name = crash_machine_with_a_large_share(monkeypatch)
+    run_for(world, 2 * world.timeout_s)
+    assert len(set(world.list_copies(10, 0)) - {name}) == 3
+    copy_count = sum(len(worker.list_held_chunks()) for worker in list_members(world))
+    assert copy_count == 3 * world.chunk_count
+
+
+def test_second_loss_ends_the_wait_for_a_return(monkeypatch):
+    world, name = crash_machine_with_a_large_share(monkeypatch)
+    kill_machines(world, [second := min(set(world.list_copies(10, 0)) - {name})])
+    run_for(world, 0.8 * world.timeout_s)
+    assert len(set(world.list_copies(10, 0)) - {name, second}) == 3

@@ -515,7 +515,7 @@ class FirstStepCompleted(Message, frozen=True):
     """Rank 0 has finished the generation's first step."""
 
     generation: Natural
-    phases_s: dict[str, float] = {}  # its durations before that step
+    phases_s: dict[str, float] = {}  # its durations, from the plan to the end of that step
 
 
 class GenerationEnded(Message, frozen=True):

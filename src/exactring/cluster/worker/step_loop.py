@@ -118,6 +118,7 @@ class StepLoop:
             step, self.step_started_at_s = step + 1, started_at_s
             overflow, flags = self._run_step(step)
             if step == plan.step + 1 and self._start.rank == 0:
+                timer.end_last_phase("first_step")
                 self._send(FirstStepCompleted(self._start.generation, timer.durations_s))
             previous_s, started_at_s = started_at_s, time.monotonic()
             self.recent_step_s = max(

@@ -10,6 +10,7 @@ from exactring.cluster.control.commit.voters import list_stable_machines
 from exactring.cluster.control.context import Context
 from exactring.cluster.control.copies.disk_space import CopyBudget
 from exactring.cluster.control.copies.placement import MIN_HOLDER_COUNT, place_copies
+from exactring.cluster.control.copies.return_wait import compute_return_wait_s
 from exactring.cluster.control.copies.spare_saves import NO_COPIES, SpareCopies, SpareSaves
 from exactring.cluster.control.copies.stable_copies import STABLE_SAVE_COUNT, place_stable_copies
 from exactring.cluster.control.copies.surplus import SurplusCopies
@@ -53,6 +54,7 @@ class Repair:
         self._settled: set[CheckpointId] = set()  # the last round found no further copy to make
         self._prompt_round_count = PROMPT_ROUND_COUNT
         self._next_round_at_s = context.now_s
+        self._settled_at_s: float | None = None  # of the last round, if it left nothing to copy
 
     @property
     def is_idle(self) -> bool:
@@ -93,7 +95,7 @@ class Repair:
         if may_choose and self._spares.choose_save(
             publisher, machines, step, generation is None, is_older_obsolete
         ):
-            self._prompt_round_count = PROMPT_ROUND_COUNT
+            self._prompt_round_count, self._settled_at_s = PROMPT_ROUND_COUNT, None
             return
         if self.is_idle and context.now_s >= self._next_round_at_s:
             self._prompt_round_count = 1
@@ -102,12 +104,30 @@ class Repair:
         is_due = self._prompt_round_count > 0
         if not is_due or self._copying or not all(machine.is_current for machine in machines):
             return
+        if generation and self._awaits_lost_machine():
+            return
         checkpoints = _list_repaired_checkpoints(record, generation)
         if generation and any(generation.saves.is_write_awaited(c.step) for c in checkpoints):
             return
         self._start_round(published, checkpoints)
+        self._settled_at_s = None if self._fetches else context.now_s
         if publisher.is_caught_up and is_older_obsolete():
             publisher.update_record(spare_saves=record.spare_saves[1:])
+
+    def _awaits_lost_machine(self) -> bool:
+        """Only its copies are missing, and each of their chunks has two others."""
+        context, roster, count = self._context, self._roster, len(self._machines)
+        if self._settled_at_s is None or context.leaving_machines:
+            return False
+        times_s = [at_s for at_s in roster.lost_at_s.values() if at_s >= self._settled_at_s]
+        if not times_s:  # it may have connected, but its listing counts only after its promise
+            returning = (m for m in roster.machines.values() if not roster.has_promised(m))
+            times_s = [machine.connected_at_s for machine in returning]
+        replica_count = context.run.options.count_replicas(count, count)
+        if len(times_s) != 1 or replica_count <= MIN_HOLDER_COUNT:
+            return False
+        wait_s = compute_return_wait_s(context.layout, replica_count, count, context.timeout_s)
+        return context.now_s < times_s[0] + wait_s
 
     def _end_round(self, machines: list[Machine]) -> None:
         """Stop waiting for the workers that are lost or overdue."""

@@ -19,6 +19,7 @@ from exactring.cluster.control.copies.placement import (
     list_held_chunks,
     place_on_workers,
 )
+from exactring.cluster.control.copies.return_wait import compute_return_wait_s
 from exactring.cluster.control.health.heartbeats import LARGE_CLUSTER_MACHINE_COUNT
 from exactring.cluster.control.membership.plan_tree import send_starts
 from exactring.cluster.control.membership.restore import (
@@ -230,7 +231,9 @@ class Generation:
             return None
         is_unchanged = new_ranks == list(range(len(self.workers)))
         self.has_deferred_moves = previous.has_deferred_moves or not is_unchanged
-        self.moves_due_at_s += self._context.timeout_s
+        layout, timeout_s = self._context.layout, self._context.timeout_s
+        wait_s = compute_return_wait_s(layout, holders.shape[1], machine_count, timeout_s)
+        self.moves_due_at_s += max(timeout_s, wait_s)
         if previous.has_deferred_moves:
             self.moves_due_at_s = previous.moves_due_at_s
         return holders
