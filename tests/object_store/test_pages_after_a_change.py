@@ -11,10 +11,11 @@ from exactring.audit.run_settings import load_job_or_bundle
 from exactring.cluster.network.chunk_transfer import receive_request
 from exactring.cluster.protocol import Member
 from exactring.cluster.worker.cancellation import Cancellation
-from exactring.cluster.worker.pages import page_prefetch
+from exactring.cluster.worker.pages import page_exchange, page_prefetch
 from exactring.cluster.worker.pages.page_exchange import PageExchange, Peers
 from exactring.cluster.worker.pages.page_prefetch import PagePrefetcher
 from exactring.data.synthetic_files import write_synthetic_loans
+from exactring.datasets.remote_dataset import RemoteDataset
 from exactring.datasets.source import open_source
 from exactring.job.spec import SyntheticSpec
 from exactring.numerics.sampling.schedule import Schedule
@@ -112,3 +113,19 @@ def test_further_generations_do_not_postpone_the_refill(machines, monkeypatch):
     machines.begin_generation(1, LONG_DELAY_S)
     wait_until(lambda: refill_cache.call_count == 2)
     assert time.monotonic() - started_at_s >= 1.0
+
+
+def test_pages_of_a_lost_machine_come_from_the_store_after_one_search(
+    machines, monkeypatch, tmp_path
+):
+    monkeypatch.setattr(page_exchange, "_LOCATION_LIFETIME_S", LONG_DELAY_S)
+    monkeypatch.setattr(RemoteDataset, "estimate_cost_bytes", lambda *_: 0)
+    calls, locate_shards = [], PageExchange.locate_shards
+    monkeypatch.setattr(
+        PageExchange, "locate_shards", lambda x: calls.append(x) or locate_shards(x)
+    )
+    machines.begin_generation(1, LONG_DELAY_S)
+    min(tmp_path.glob("0/*.shard")).unlink()
+    for step in range(100, 110):
+        machines.read_slice(step, range(1000, 1256))
+    assert len(calls) == 1

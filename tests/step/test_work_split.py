@@ -47,3 +47,13 @@ def test_restored_shares_keep_their_ratios_and_a_joiner_gets_the_mean():
     split = WorkSplit(np.array([1, 1, 0, 1, 1]), 8000)
     split.restore_shares(np.array([300, 100, 0, 0, 200]))
     assert np.diff(split.list_slices()).ravel().tolist() == [3000, 1000, 0, 2000, 2000]
+
+
+def test_slices_of_many_workers_move_little_after_a_restore():
+    """A slice that moves by half of its size loses its prefetched pages."""
+    random, split = np.random.default_rng(0), WorkSplit(np.full(32, 8), 1 << 21)
+    split.restore_shares(np.full(32, 1 << 16))
+    for _ in range(10):
+        slices, sizes = split.list_slices(), list_sizes(split, 32)
+        split.record_times(sizes, (sizes * random.lognormal(0, 0.1, 32)).astype(np.int64))
+        assert np.abs(split.list_slices() - slices).max() < (1 << 16) / 6

@@ -7,25 +7,21 @@ verified before it is used, and a shard that is absent or damaged is downloaded 
 import logging
 import os
 import shutil
+import time
 from collections.abc import Callable, Iterable
 from contextlib import suppress
 from pathlib import Path
-from typing import Literal
+from typing import Literal, NamedTuple
 
 import numpy as np
 
 from exactring.datasets.dataset import PageReader, PageTable
 from exactring.datasets.manifest import INDEX_NAME, MANIFEST_NAME
 from exactring.datasets.remote_dataset import MAX_REQUEST_BYTES, RemoteDataset
+from exactring.datasets.shard_kernels import read_shards
 from exactring.errors import InputError
 from exactring.job.arrays import Bytes, Int64Array
-from exactring.system.files import (
-    create_directory,
-    open_output,
-    sync_directory,
-    sync_file,
-    write_durably,
-)
+from exactring.system.files import create_directory, open_output, write_durably
 from exactring.system.locks import wait_for_lock
 from exactring.system.resources import read_available_memory_bytes
 
@@ -78,6 +74,11 @@ def delete_cached_shards(directory: Path) -> None:
                 path.unlink(missing_ok=True)
 
 
+class _MemoryShard(NamedTuple):
+    pages: Bytes
+    address: int
+
+
 class ShardCache:
     """Caches shards of dataset in directory. Processes may share directory.
 
@@ -93,9 +94,11 @@ class ShardCache:
         self.shard_page_count = max(min_page_count, -(-layout.page_count // MAX_SHARD_COUNT))
         self.shard_count = -(-layout.page_count // self.shard_page_count)
         self.request_page_count = max(1, MAX_REQUEST_BYTES // layout.stored_page_bytes)
-        shard_bytes = self.shard_page_count * layout.stored_page_bytes
+        self.shard_bytes = shard_bytes = self.shard_page_count * layout.stored_page_bytes
+        paths = [os.fsencode(self._get_path(shard)) for shard in range(self.shard_count)]
+        self._paths = np.array(paths, f"S{len(paths[-1]) + 1}")[:, None].view(np.uint8)
         spare_divisor = 1 if max_bytes is not None else 2
-        self._memory_share, self._memory_shards = frozenset[int](), dict[int, Bytes]()
+        self._memory_share, self._memory_shards = frozenset[int](), dict[int, _MemoryShard]()
         self._max_memory_count = 0
         if max_bytes is None:
             cached_bytes = len(self._list_shard_files()) * shard_bytes
@@ -106,6 +109,8 @@ class ShardCache:
         self.share: frozenset[int] = frozenset()
         self.spare_share: frozenset[int] = frozenset()  # second copies of other machines' shards
         self._verified_times_ns: dict[int, int] = {}  # the files' change times, by shard
+        self.assigned_at_s: dict[int, float] = {}  # since when a shard is in either share
+        self._delete_cut_files()
 
     def set_share(
         self, shards: list[int], spare_shards: Iterable[int] = (), process_count: int = 1
@@ -130,6 +135,8 @@ class ShardCache:
         preferred = sorted(spare_shards, key=lambda shard: shard not in cached)
         spare_count = max(0, self._max_count_with_spares - len(self.share))
         self.spare_share = frozenset(preferred[:spare_count])
+        earlier, now_s = self.assigned_at_s, time.monotonic()
+        self.assigned_at_s = {x: earlier.get(x, now_s) for x in self.share | self.spare_share}
         kept = (self.spare_share & cached).union(disk_share)  # another may have no other copy
         self.delete_shards(sorted(cached - kept)[self._max_shard_count - len(kept) :])
 
@@ -152,7 +159,7 @@ class ShardCache:
             return
         for pages in self._split_shard(shard):
             table = self.allocate_table(np.array(pages, np.int64))
-            if not self._read_shard(shard, table) or self.reader.find_bad_page(table) is not None:
+            if not self._read_shard(table) or self.reader.find_bad_page(table) is not None:
                 _logger.warning("deleting %s, which is damaged", self._get_path(shard))
                 self.delete_shards([shard])
                 return
@@ -162,7 +169,11 @@ class ShardCache:
         return self._list_shard_files().union(self._memory_shards)
 
     def _list_shard_files(self) -> set[int]:
-        stems = (path.stem for path in self.directory.glob(f"*{_SHARD_SUFFIX}"))
+        try:
+            names = os.listdir(self.directory)
+        except OSError:
+            return set()
+        stems = (name[: -len(_SHARD_SUFFIX)] for name in names if name.endswith(_SHARD_SUFFIX))
         return {int(stem) for stem in stems if stem.isdecimal() and int(stem) < self.shard_count}
 
     def delete_shards(self, shards: Iterable[int]) -> None:
@@ -183,14 +194,9 @@ class ShardCache:
 
     def read_cached_pages(self, page_numbers: Int64Array) -> tuple[list[int], Bytes]:
         """Return the shards that are not cached, and the other pages, which are not verified."""
-        pages, missing_shards, count = self.reader.allocate_pages(len(page_numbers)), [], 0
-        for shard, rows in self.split_pages(page_numbers):
-            stop = count + rows.stop - rows.start
-            if self._read_shard(shard, PageTable(page_numbers[rows], pages[count:stop])):
-                count = stop
-            else:
-                missing_shards.append(shard)
-        return missing_shards, pages[:count]
+        table = self.allocate_table(page_numbers)
+        missing_shards, page_count = self._read_shards(table)
+        return missing_shards, table.pages[:page_count]
 
     def load_pages(self, page_numbers: Int64Array, check_store: Callable[[], None]) -> Bytes:
         """Return verified pages of one shard, which is downloaded if it is absent or damaged.
@@ -199,11 +205,11 @@ class ShardCache:
         """
         table, shard = self.allocate_table(page_numbers), page_numbers[0] // self.shard_page_count
         for is_downloaded in (False, True):
-            if self._read_shard(shard, table) and self.reader.find_bad_page(table) is None:
+            if self._read_shard(table) and self.reader.find_bad_page(table) is None:
                 return table.pages
             if self._has_shard(shard):
                 # Another thread may have finished its download since the read.
-                if self._read_shard(shard, table) and self.reader.find_bad_page(table) is None:
+                if self._read_shard(table) and self.reader.find_bad_page(table) is None:
                     return table.pages
                 _logger.warning("deleting %s, which is damaged", self._get_path(shard))
                 self.delete_shards([shard])
@@ -225,42 +231,52 @@ class ShardCache:
             if self._has_shard(shard):
                 return
             if shard in self._memory_share:
-                self._memory_shards[shard] = np.vstack([*map(read_pages, self._split_shard(shard))])
+                content = np.vstack([*map(read_pages, self._split_shard(shard))])
+                self._memory_shards[shard] = _MemoryShard(content, content.ctypes.data)
                 return
             partial_path = lock_path.with_suffix(".part")
             try:
                 with open_output(partial_path, "wb") as file:
                     for pages in self._split_shard(shard):
                         file.write(read_pages(pages).data)
-                    sync_file(file)
-                os.replace(partial_path, path)
-                sync_directory(self.directory)
+                os.replace(partial_path, path)  # without a sync, which would delay those of saves
             finally:
                 partial_path.unlink(missing_ok=True)
+
+    def get_shard_pages(self, shard: int) -> range:
+        first_page, page_count = shard * self.shard_page_count, self.reader.layout.page_count
+        return range(first_page, min(first_page + self.shard_page_count, page_count))
 
     def _has_shard(self, shard: int) -> bool:
         return shard in self._memory_shards or os.path.exists(self._get_path(shard))
 
     def _split_shard(self, shard: int) -> list[range]:
         """Return the page numbers of shard, in parts of one request."""
-        first_page, size = shard * self.shard_page_count, self.request_page_count
-        pages = range(self.reader.layout.page_count)[
-            first_page : first_page + self.shard_page_count
-        ]
+        pages, size = self.get_shard_pages(shard), self.request_page_count
         return [pages[start : start + size] for start in range(0, len(pages), size)]
 
-    def _read_shard(self, shard: int, table: PageTable) -> bool:
-        if (pages := self._memory_shards.get(shard)) is not None:
-            table.pages[:] = pages[table.page_numbers - shard * self.shard_page_count]
-            return True
-        try:
-            descriptor = os.open(self._get_path(shard), os.O_RDONLY)
-        except OSError:
-            return False
-        try:
-            return self.reader.load_pages(descriptor, shard * self.shard_page_count, table)
-        finally:
-            os.close(descriptor)
+    def _read_shard(self, table: PageTable) -> bool:
+        return not self._read_shards(table)[0]
+
+    def _read_shards(self, table: PageTable) -> tuple[list[int], int]:
+        """Return the shards that are not cached, and the count of the pages that start table."""
+        numbers, size = table.page_numbers, self.shard_page_count
+        assert not len(numbers) or 0 <= numbers[0] <= numbers[-1] < self.reader.layout.page_count
+        memory_shards = self._memory_shards.copy()  # it keeps them alive during the call
+        addresses, missing_shards = np.zeros((2, self.shard_count), np.int64)
+        for shard, (_, address) in memory_shards.items():
+            addresses[shard] = address
+        counts = read_shards(self._paths, addresses, size, numbers, table.pages, missing_shards)
+        return missing_shards[: counts[1]].tolist(), counts[0]
+
+    def _delete_cut_files(self) -> None:
+        """The files are not synced, so a power loss may have cut some."""
+        page_bytes = self.reader.layout.stored_page_bytes
+        for shard in self._list_shard_files():
+            with suppress(OSError):
+                byte_count = len(self.get_shard_pages(shard)) * page_bytes
+                if os.stat(self._get_path(shard)).st_size != byte_count:
+                    self.delete_shards([shard])
 
     def _get_path(self, shard: int) -> str:
-        return f"{self.directory}/{shard}{_SHARD_SUFFIX}"  # a Path would cost more than the read
+        return f"{self.directory}/{shard}{_SHARD_SUFFIX}"

@@ -7,6 +7,8 @@ from exactring.job.arrays import Int64Array
 _UNIT = 1 << 12  # the share of one thread at the usual speed
 _MIN_MEASURED_SAMPLE_COUNT = 32  # per worker; below it, time says nothing about speed
 _MAX_DAMPING = 8
+# A slice moves by the changes of all shares before it, and its prefetched pages are then lost.
+_MAX_UNDAMPED_RESTORED_COUNT = 16
 
 
 class WorkSplit:
@@ -15,7 +17,7 @@ class WorkSplit:
         self._thread_counts, self._sample_count = thread_counts, sample_count
         self._shares = thread_counts * _UNIT
         self._computes = thread_counts > 0
-        self._step_count = 0
+        self._step_count, self._min_damping = 0, 1
         worker_count = np.count_nonzero(self._computes)
         self._adapts = 1 < worker_count <= sample_count // _MIN_MEASURED_SAMPLE_COUNT
 
@@ -28,6 +30,8 @@ class WorkSplit:
         if self._adapts and is_known.any():
             sizes, threads = slice_sizes[is_known], self._thread_counts[is_known]
             self._shares[is_known] = _limit_shares(sizes, threads)
+            if len(sizes) > _MAX_UNDAMPED_RESTORED_COUNT:
+                self._min_damping = _MAX_DAMPING
 
     def list_slices(self) -> Int64Array:
         """Return the start and stop position of each rank's samples."""
@@ -49,7 +53,7 @@ class WorkSplit:
             return
         times = np.maximum(busy_times_us[self._computes], 1)
         shares, threads = self._shares[self._computes], self._thread_counts[self._computes]
-        damping = min(1 + self._step_count // 3, _MAX_DAMPING)
+        damping = min(self._min_damping + self._step_count // 3, _MAX_DAMPING)
         measured_shares = (
             np.maximum(sample_counts[self._computes], 1) * shares.sum() // self._sample_count
         )

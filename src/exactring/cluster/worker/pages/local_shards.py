@@ -27,8 +27,13 @@ class _LocalShards(ShardCache):
         self._source.reopen_files()  # a peer asks for this after a failed or damaged read
         return super().load_pages(page_numbers, check_store)
 
-    def _read_shard(self, shard: int, table: PageTable) -> bool:
-        return self._source.load_pages(table)
+    def _read_shards(self, table: PageTable) -> tuple[list[int], int]:
+        if self._source.load_pages(table):
+            return [], len(table.pages)
+        return [shard for shard, _ in self.split_pages(table.page_numbers)], 0
+
+    def _delete_cut_files(self) -> None:
+        """The directory is the user's dataset."""
 
 
 def serve_local_shards(

@@ -2,6 +2,8 @@
 
 import hashlib
 import logging
+import math
+import time
 from collections.abc import Sequence
 from concurrent.futures import Executor
 from contextlib import suppress
@@ -21,6 +23,7 @@ from exactring.job.arrays import Bytes, Int64Array
 from exactring.transport.endpoint import TlsContexts
 
 _NO_SOURCE = -1
+_LOCATION_LIFETIME_S = 5.0
 _NO_ROWS = np.empty(0, np.int64)
 
 _logger = logging.getLogger(__name__)
@@ -95,6 +98,7 @@ class PageExchange:
         )
         self._sources = self.owners.copy()
         self._is_uncached = np.zeros(cache.shard_count, np.bool_)  # as of locate_shards
+        self._located_at_s = -math.inf
         spare_shards = np.flatnonzero((self.second_owners == 0) & (self.owners != 0)).tolist()
         process_count = sum(item.host == peers.members[peers.rank].host for item in peers.members)
         cache.set_share(np.flatnonzero(self.owners == 0).tolist(), spare_shards, process_count)
@@ -104,6 +108,8 @@ class PageExchange:
 
         Raises StoreUnavailableError if no machine has a page and the store does not answer.
         """
+        if self._has_recent_locations():  # else each call would ask all machines for lost shards
+            rows = self._read_uncached_rows(table, rows)
         rows = self._read_from_sources(table, rows, self._sources)
         if len(rows):  # a joiner's shards are still with their previous owners
             rows = self._read_from_sources(table, rows, self.second_owners)
@@ -128,8 +134,14 @@ class PageExchange:
             is_preferred = (sources[shards] == _NO_SOURCE) | (self.owners[shards] == machine_index)
             sources[shards[is_preferred]] = machine_index
         self._sources = np.where(sources == _NO_SOURCE, self.owners, sources)
-        self._is_uncached = sources == _NO_SOURCE
+        self._is_uncached, self._located_at_s = sources == _NO_SOURCE, time.monotonic()
         return inventories
+
+    def find_uncached_share(self) -> float:
+        """Return the share of all shards that no machine had a few seconds ago."""
+        if not self._has_recent_locations():
+            self.locate_shards()
+        return float(self._is_uncached.mean())
 
     def list_shards(self, machine_index: int) -> set[int]:
         """Return the shards that the machine has; none if it does not answer."""
@@ -151,6 +163,9 @@ class PageExchange:
         if (page := self.cache.reader.find_bad_page(PageTable(page_numbers, pages))) is not None:
             raise ConnectionError(f"page {page} from {address} does not match the dataset hash")
         return pages
+
+    def _has_recent_locations(self) -> bool:
+        return time.monotonic() < self._located_at_s + _LOCATION_LIFETIME_S
 
     def _read_from_sources(
         self, table: PageTable, rows: Int64Array, shard_sources: Int64Array

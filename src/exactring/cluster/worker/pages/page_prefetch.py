@@ -26,6 +26,7 @@ from exactring.cluster.worker.pages.page_windows import (
 )
 from exactring.cluster.worker.pages.shard_refill import RETRY_INTERVAL_S, refill_cache
 from exactring.cluster.worker.pages.store_access import MAX_WITNESS_COUNT, StoreAccess
+from exactring.cluster.worker.pages.transfer_pacer import TransferPacer
 from exactring.errors import ExactringError
 from exactring.job.spec import Job
 from exactring.numerics.sampling.schedule import Schedule
@@ -50,7 +51,12 @@ class _Generation:
     """What a PagePrefetcher keeps until its peers change."""
 
     def __init__(
-        self, peers: Peers, access: StoreAccess, client: PageClient, refill_delay_s: float
+        self,
+        peers: Peers,
+        access: StoreAccess,
+        client: PageClient,
+        refill_delay_s: float,
+        pacer: TransferPacer,
     ) -> None:
         self.peers, self._access, self._client = peers, access, client
         self._addresses = list(peers.choose_servers().values())[1:]
@@ -65,7 +71,7 @@ class _Generation:
         )
         if peers.fills_cache:
             # An error here is reported by the first read of the shard.
-            start_daemon_call(lambda: self._refill_cache(refill_delay_s), "shards")
+            start_daemon_call(lambda: self._refill_cache(refill_delay_s, pacer), "shards")
 
     def retry_until_available(self, call: Callable[[], Result]) -> Result:
         while True:
@@ -92,9 +98,9 @@ class _Generation:
         executor = ThreadPoolExecutor(_REQUEST_THREAD_COUNT, "pages")
         return PageExchange(self._access, cache, self.peers, self._client, executor)
 
-    def _refill_cache(self, delay_s: float) -> None:
+    def _refill_cache(self, delay_s: float, pacer: TransferPacer) -> None:
         time.sleep(delay_s)
-        refill_cache(self.exchange.result(), self._diagnose_store)
+        refill_cache(self.exchange.result(), pacer, self._diagnose_store)
 
     def _diagnose_store(self) -> None:
         self.store_problem = self._access.find_own_problem(self._client, self._addresses)
@@ -156,7 +162,7 @@ class PagePrefetcher:
         )
         self._client: PageClient | None = None
         self._generation: _Generation | None = None
-        self._refill_due_at_s = 0.0
+        self._refill_due_at_s, self._pacer = 0.0, TransferPacer()
         self._window_lock = threading.Lock()
         self._streams = {True: _Stream(), False: _Stream()}  # for own slices, and for checked ones
 
@@ -193,7 +199,8 @@ class PagePrefetcher:
         if (now_s := time.monotonic()) >= self._refill_due_at_s:
             self._refill_due_at_s = now_s + refill_delay_s
         delay_s = min(refill_delay_s, self._refill_due_at_s - now_s)
-        self._generation = _Generation(peers, self._access, self._get_client(peers.tls), delay_s)
+        client = self._get_client(peers.tls)
+        self._generation = _Generation(peers, self._access, client, delay_s, self._pacer)
         for stream in self._streams.values():
             stream.detach_prefetch()
 
@@ -248,12 +255,13 @@ class PagePrefetcher:
             if stream.prefetch is None:
                 extent = plan_prefetch(stream.windows, step, positions, batch_size, self._job.steps)
                 if extent:
-                    part_count = min(max(1, extent.steps.start - step - 1), _MAX_PART_COUNT)
+                    part_count = min(max(1, extent.steps.start - step), _MAX_PART_COUNT)
                     stream.prefetch = self._start_fetch(extent, part_count if is_bulk else None)
             return window
 
     def notify_idle_network(self) -> None:
         """Let each paced prefetch request its next part. Any thread may call it, once a step."""
+        self._pacer.notify_idle_network()
         for stream in self._streams.values():
             if fetch := stream.prefetch:
                 fetch.permits.release()

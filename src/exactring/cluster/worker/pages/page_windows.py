@@ -24,6 +24,7 @@ from exactring.numerics.sampling.schedule import Schedule
 # fetch more pages that the slice has left by then. Up to three are in memory.
 MAX_WINDOW_BYTES = 32 << 20
 _MAX_WINDOW_STEP_COUNT = 64
+_BULK_WINDOW_STEP_COUNT = 4
 _WINDOW_GROWTH = 4  # the first window is short, because training waits for it
 _MIN_LEAD_STEP_COUNT = 3  # by which a fetch starts before its first step
 _SLICE_MARGIN_DIVISOR, _BATCH_MARGIN_DIVISOR = 4, 128
@@ -92,7 +93,9 @@ def plan_prefetch(
     """Return what to fetch next, if anything. windows are in order, and start by step + 1."""
     steps, cursor = windows[-1].extent.steps, windows[-1].next_cursors[-1]
     if is_bulk_slice(positions, batch_size):  # it is fetched during the steps of the last window
-        next_steps = range(steps.stop, last_step + 1)[: min(len(steps) + 1, _MAX_WINDOW_STEP_COUNT)]
+        next_steps = range(steps.stop, last_step + 1)[
+            : min(len(steps) + 1, _BULK_WINDOW_STEP_COUNT)
+        ]
         return Extent(next_steps, cursor, positions) if next_steps and step >= steps.start else None
     widened, required = add_margin(positions, batch_size), add_margin(positions, batch_size, 0.5)
     for window in windows:

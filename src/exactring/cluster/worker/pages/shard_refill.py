@@ -1,7 +1,12 @@
-"""Bringing a machine's cache to its share, beside training, after each change of machines."""
+"""Bringing a machine's cache to its share, beside training, after each change of machines.
+
+While many shards are in no cache, steps wait for the store, so shares are downloaded at full speed.
+Any other copy is *lazy*: it starts late, and its bytes are paced (journal/bulk-pages.md).
+"""
 
 import functools
 import logging
+import math
 import time
 from collections.abc import Callable, Mapping
 from concurrent.futures import ThreadPoolExecutor
@@ -12,17 +17,24 @@ import numpy as np
 
 from exactring.cluster.worker.pages.page_exchange import PageExchange
 from exactring.cluster.worker.pages.store_access import MAX_WITNESS_COUNT
+from exactring.cluster.worker.pages.transfer_pacer import TransferPacer
+from exactring.datasets.shard_cache import ShardCache
 from exactring.job.arrays import Bytes
 from exactring.object_store import StoreUnavailableError
 
 RETRY_INTERVAL_S = 1.0
 _MAX_POLL_INTERVAL_S = 10.0
 _DOWNLOAD_THREAD_COUNT = 4
+_MAX_LAZY_UNCACHED_SHARE = 0.05
+# A lost machine often returns with its shards. So a lazy copy of 75 MB waits for 75 s.
+LAZY_DELAY_S_PER_BYTE = 1e-6
 
 _logger = logging.getLogger(__name__)
 
 
-def refill_cache(exchange: PageExchange, report_store_failure: Callable[[], None]) -> None:
+def refill_cache(
+    exchange: PageExchange, pacer: TransferPacer, report_store_failure: Callable[[], None]
+) -> None:
     """Keep the share and the second copies cached, and no other shard that its owners have.
 
     report_store_failure is called while a shard can be had neither from the store nor from a peer.
@@ -33,42 +45,53 @@ def refill_cache(exchange: PageExchange, report_store_failure: Callable[[], None
         try:
             peers = exchange.addresses[1:][:MAX_WITNESS_COUNT]
             exchange.access.restore_metadata(exchange.client, peers)
-            _download_share(exchange, report_store_failure)
+            _download_share(exchange, pacer, report_store_failure)
         except OSError as error:  # the next poll tries again
             if not has_warned:
                 _logger.warning("cannot cache dataset shards: %s", error)
             has_warned = True
-        _copy_spare_share(exchange)
+        _copy_spare_share(exchange, pacer)
         _delete_surplus(exchange)
         time.sleep(interval_s)
         interval_s = min(1.25 * interval_s, _MAX_POLL_INTERVAL_S)
 
 
-def _download_share(exchange: PageExchange, report_store_failure: Callable[[], None]) -> None:
+def _download_share(
+    exchange: PageExchange, pacer: TransferPacer, report_store_failure: Callable[[], None]
+) -> None:
     cache, cancellation = exchange.cache, exchange.peers.cancellation
     while not cancellation.is_cancelled and (missing := cache.share - cache.list_cached_shards()):
+        is_lazy = exchange.find_uncached_share() <= _MAX_LAZY_UNCACHED_SHARE
+        if is_lazy and not (missing := _select_due_shards(cache, missing)):
+            return
         try:
             exchange.access.check_store()
-            _download_shards(exchange, dict.fromkeys(missing, cache.dataset.read_pages))
+            readers = dict.fromkeys(missing, cache.dataset.read_pages)
+            _download_shards(exchange, readers, pacer if is_lazy else None)
         except StoreUnavailableError:
             if not _copy_from_peers(exchange, missing):
                 report_store_failure()
                 time.sleep(RETRY_INTERVAL_S)
 
 
-def _copy_spare_share(exchange: PageExchange) -> None:
+def _select_due_shards(cache: ShardCache, shards: frozenset[int]) -> frozenset[int]:
+    latest_s = time.monotonic() - LAZY_DELAY_S_PER_BYTE * cache.shard_bytes
+    return frozenset(x for x in shards if cache.assigned_at_s.get(x, math.inf) <= latest_s)
+
+
+def _copy_spare_share(exchange: PageExchange, pacer: TransferPacer) -> None:
     """Copy from the owners, so that the store is read once. No step reads, and so checks, these."""
     cache, readers = exchange.cache, {}
     for shard in cache.spare_share:
         if not exchange.peers.cancellation.is_cancelled:
             cache.delete_if_damaged(shard)
-    missing = cache.spare_share - cache.list_cached_shards()
+    missing = _select_due_shards(cache, cache.spare_share - cache.list_cached_shards())
     for owner in set(exchange.owners[list(missing)].tolist()) - {0}:
         shards = missing & exchange.list_shards(owner)
         readers.update(dict.fromkeys(shards, partial(_request_pages, exchange, owner)))
     with suppress(OSError):  # the next poll tries again
         selected = sorted(readers)[: cache.count_free_shards()]
-        _download_shards(exchange, {shard: readers[shard] for shard in selected})
+        _download_shards(exchange, {shard: readers[shard] for shard in selected}, pacer)
 
 
 def _delete_surplus(exchange: PageExchange) -> None:
@@ -98,11 +121,16 @@ def _copy_from_peers(exchange: PageExchange, shards: frozenset[int]) -> bool:
 
 
 def _download_shards(
-    exchange: PageExchange, readers: Mapping[int, Callable[[range], Bytes]]
+    exchange: PageExchange,
+    readers: Mapping[int, Callable[[range], Bytes]],
+    pacer: TransferPacer | None = None,
 ) -> None:
     def download_shard(shard: int) -> None:
-        if not exchange.peers.cancellation.is_cancelled:
-            exchange.cache.download_shard(shard, readers[shard])
+        cache, cancellation = exchange.cache, exchange.peers.cancellation
+        if pacer:
+            pacer.download_shard(cache, shard, readers[shard], cancellation)
+        elif not cancellation.is_cancelled:
+            cache.download_shard(shard, readers[shard])
 
-    with ThreadPoolExecutor(_DOWNLOAD_THREAD_COUNT, "shards") as executor:
+    with ThreadPoolExecutor(1 if pacer else _DOWNLOAD_THREAD_COUNT, "shards") as executor:
         list(executor.map(download_shard, sorted(readers)))  # an error cancels the waiting ones
