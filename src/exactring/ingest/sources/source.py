@@ -4,7 +4,7 @@ import re
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from pathlib import Path
-from typing import Any
+from typing import Any, Protocol
 
 import pyarrow as pa
 
@@ -12,11 +12,14 @@ from exactring.errors import InputError
 from exactring.ingest.sources.file_versions import FileVersion, pin_path, read_file_version
 from exactring.ingest.sources.snapshots.values import SnapshotFile
 from exactring.object_store import S3Path
-from exactring.object_store.block_downloads import BlockDownloads
+from exactring.object_store.operations import ObjectVersion
 from exactring.object_store.reader import ObjectReader
-from exactring.object_store.whole_downloads import WholeDownloads
 
 Warn = Callable[[str], None]
+
+
+class Downloads(Protocol):
+    def read_range(self, version: ObjectVersion, offset: int, byte_count: int) -> bytes: ...
 
 
 @dataclass
@@ -38,7 +41,7 @@ class Source:
     snapshot_file: SnapshotFile | None = None  # of a data file of a Delta Lake or Iceberg table
     sha256: str | None = None  # of this version of the file, if `rebuild` has hashed it
     # Of the task that reads it
-    downloads: BlockDownloads | WholeDownloads | None = field(default=None, repr=False)
+    downloads: Downloads | None = field(default=None, repr=False)
 
     @property
     def suffix(self) -> str:
