@@ -14,7 +14,7 @@ from distributed.utils import sync
 
 from exactring.engines.engine import clear_shared_values
 from exactring.engines.shared_files import WorkerFiles, fetch_shared_file, worker_files
-from exactring.system.allocator import configure_allocator
+from exactring.system.allocator import retain_task_memory
 
 METADATA_KEY = "exactring"  # of the scheduler, below which each engine keeps its shared arguments
 _MAX_SHARED_ARGUMENT_COUNT = 2
@@ -71,6 +71,7 @@ def list_missing_paths(paths: Sequence[Path], _worker: Any) -> list[Path]:
 def delete_cache(engine_id: str, worker: Any) -> None:
     clear_shared_values()
     _load_shared_arguments.cache_clear()
+    pa.system_memory_pool().release_unused()
     shutil.rmtree(_get_cache_directory(worker, engine_id), ignore_errors=True)
 
 
@@ -92,7 +93,7 @@ def _get_cache_directory(worker: Any, engine_id: str) -> Path:
 def _load_shared_arguments(
     engine_id: str, shared_id: str
 ) -> tuple[WorkerFiles, Callable[..., Any], dict[int, Any]]:
-    configure_allocator(has_one_heap=False)  # Dask makes the heap shrink after each large array
+    retain_task_memory()
     worker, keys = get_worker(), [METADATA_KEY, engine_id, shared_id]
     copies, call = pickle.loads(sync(worker.loop, worker.scheduler.get_metadata, keys=keys))
     token = worker_files.set(files := WorkerFiles(_get_cache_directory(worker, engine_id), copies))

@@ -20,7 +20,7 @@ from typing import Any
 
 from exactring.engines.shared_files import WorkerFiles, worker_files
 from exactring.errors import ExactringError
-from exactring.system.allocator import configure_allocator
+from exactring.system.allocator import retain_task_memory
 from exactring.system.imports import shorten_imports
 
 _PROGRAM = (
@@ -142,7 +142,7 @@ def serve_calls(descriptor: int, module_name: str) -> None:
                 requests.put(connection.recv_bytes())
         os._exit(0)  # a task must not outlive the lock on its directory
 
-    configure_allocator(has_one_heap=False)
+    retain_task_memory()
     threading.Thread(target=receive_requests, daemon=True).start()
     with shorten_imports():
         importlib.import_module(module_name)

@@ -10,6 +10,7 @@ import numpy as np
 import pyarrow as pa
 
 from exactring.engines.engine import count_task_threads, map_chunks
+from exactring.engines.shared_files import worker_files
 from exactring.errors import InputError
 from exactring.ingest.dataset_output import is_io_error
 from exactring.ingest.plan.read_plan import ReadPlan, Split
@@ -89,6 +90,7 @@ def list_loaders(
     bounds = split.first_row, split.stop_group, split.byte_range
     for count, load_chunk in enumerate(split_source(source, request, use_threads, *bounds), 1):
         is_due = (split.source_index + count) % _RELEASE_INTERVAL_BLOCKS == 0
+        is_due &= worker_files.get() is None  # a worker process has only one thread's pages
         yield functools.partial(_release_and_load, load_chunk) if is_due else load_chunk
 
 
