@@ -42,6 +42,8 @@ def simplify_cells(cells: pa.Array) -> pa.Array:
             return cells.cast(pa.large_binary()).cast(pa.large_string())
     if data_type == pa.string_view():
         return cells.cast(pa.large_string())
+    if pa.types.is_nested(data_type):
+        return cells.cast(replace_view_types(data_type))
     if pa.types.is_decimal(data_type) and data_type.byte_width < 16:
         return cells.cast(pa.decimal128(data_type.precision, data_type.scale))
     if pa.types.is_duration(data_type):
@@ -49,6 +51,19 @@ def simplify_cells(cells: pa.Array) -> pa.Array:
         seconds, remainders = np.divmod(ticks, TICKS_PER_SECOND[data_type.unit])
         return _restore_nulls(seconds + remainders / TICKS_PER_SECOND[data_type.unit], cells)
     return cells.cast(pa.float32()) if data_type == pa.float16() else cells
+
+
+def replace_view_types(data_type: pa.DataType) -> pa.DataType:
+    """Arrow cannot filter the string and binary views that deltalake writes in nested columns."""
+    if data_type in (pa.string_view(), pa.binary_view()):
+        return pa.large_string() if data_type == pa.string_view() else pa.large_binary()
+    fields = [*map(data_type.field, range(data_type.num_fields))]
+    replaced = [field.with_type(replace_view_types(field.type)) for field in fields]
+    if replaced == fields:
+        return data_type
+    if pa.types.is_map(data_type):
+        return pa.map_(*replaced[0].type)
+    return pa.struct(replaced) if pa.types.is_struct(data_type) else pa.large_list(replaced[0])
 
 
 def apply_logical_type(cells: pa.ChunkedArray, logical_type: str | None) -> pa.ChunkedArray:

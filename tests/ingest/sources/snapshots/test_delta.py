@@ -56,6 +56,22 @@ def test_each_version_has_its_live_rows(preparer, root, partition_by):
     assert (snapshot.format, snapshot.location, snapshot.snapshot_id) == ("delta", str(root), "5")
 
 
+def test_nested_columns_of_a_rewritten_file_allow_exclusions_and_deletion_vectors(preparer, root):
+    """deltalake rewrites a file with string views, also inside its nested columns."""
+    details = pa.array([{"street": "Elm", "tags": ["new", None], "scan": b"\xff"}, None] * 50)
+    notes = pa.array([[("kind", "call")], []] * 50, pa.map_(pa.string(), pa.string()))
+    loans = build_loans(0, 100).append_column("details", details).append_column("notes", notes)
+    write_deltalake(root, loans, configuration={"delta.enableDeletionVectors": "true"})
+    DeltaTable(root).update({"amount": "amount + 1"}, predicate="id < 30")
+    action = list_delta_actions(root, "add")[-1]
+    options = {"keys": ["id"], "ignore": ["details", "notes"], "excluded_rows": [(5, 6)]}
+    rewritten = pq.read_table(root / action["path"])
+    assert rewritten.schema.field("details").type["street"].type == pa.string_view()
+    assert preparer.prepare_inputs(rewritten, **options).manifest.record_count == 100
+    add_deletion_vector(root, action, [3, 4])
+    assert preparer.prepare_inputs(root, **options).manifest.record_count == 98
+
+
 def test_files_have_the_order_of_a_directory(preparer, root, tmp_path):
     for start in range(0, 400, 50):
         write_deltalake(root, build_loans(start, start + 50), mode="append")

@@ -11,6 +11,7 @@ import pyarrow as pa
 from exactring.errors import InputError
 from exactring.ingest.sources import arrow_reader
 from exactring.ingest.sources.arrow_reader import LoadedTable, SelectedColumns, TablePart
+from exactring.ingest.sources.arrow_types import replace_view_types
 from exactring.ingest.sources.chunk import Chunk
 from exactring.ingest.sources.layout import FileLayout, Span
 from exactring.ingest.sources.request import ReadRequest
@@ -125,7 +126,9 @@ def _cast_cells(cells: pa.ChunkedArray, data_type: pa.DataType) -> pa.ChunkedArr
     """An older file may have a narrower type, and Spark writes timestamps without a zone."""
     value_type = cells.type.value_type if pa.types.is_dictionary(cells.type) else cells.type
     is_text = value_type in _TEXT_TYPES and data_type in _TEXT_TYPES
-    if value_type == data_type or is_text or pa.types.is_nested(data_type):
+    if pa.types.is_nested(data_type):
+        return cells.cast(replace_view_types(cells.type))
+    if value_type == data_type or is_text:
         return cells
     return cells.cast(data_type, safe=not pa.types.is_timestamp(value_type))  # drops nanoseconds
 
