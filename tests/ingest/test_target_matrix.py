@@ -135,6 +135,27 @@ def test_spellings_of_censoring_and_of_events(preparer):
     assert (list_names(results[0]), results[0].event_counts) == (["1_12"], {"": 2, "1": 2})
 
 
+@pytest.mark.parametrize(
+    ("events", "missing_values"),
+    [
+        (["03", "", "3", "00"], []),
+        (["3", "Current", "3", "current"], ["status=current"]),
+        (["3", "CURRENT", "3", "current"], ["Current"]),
+        (["3", "none", "3", "None"], []),
+    ],
+)
+def test_leading_zeros_and_case_do_not_add_an_event(preparer, events, missing_values):
+    table = pa.table({"x": [1, 2, 3, 4], "months": [3, 12, 5, 20], "status": events})
+    result = preparer.prepare_inputs(table, missing_values=missing_values, **HAZARDS)
+    assert result.event_counts == {"": 2, "3": 2}
+
+
+def test_literal_value_is_an_event(preparer):
+    table = pa.table({"x": [1, 2, 3], "months": [3, 12, 20], "status": ["NA", "", "NA"]})
+    result = preparer.prepare_inputs(table, literal_values=["NA"], **HAZARDS)
+    assert result.event_counts == {"": 1, "na": 2}
+
+
 def test_a_hazard_does_not_take_the_name_of_a_label(preparer):
     text = "x,default_12,months,status\n1,1,3,Default\n2,0,15,\n3,0,14,default\n"
     result = preparer.prepare_text(text, **HAZARDS | {"label": "default_12"})

@@ -19,11 +19,12 @@ from exactring.ingest.options import normalize_name
 from exactring.ingest.sources.chunk import Chunk, Column
 from exactring.ingest.values.numbers import parse_numbers
 from exactring.ingest.values.targets import parse_labels
-from exactring.ingest.values.text import encode_texts
+from exactring.ingest.values.text import encode_texts, list_missing_values
 from exactring.job.arrays import MASKED_TARGET, Int32Array
 
 _VALUES_BY_LABEL = np.array([0, TARGET_SCALE, MASKED_TARGET], np.uint16)
 _NO_EVENT = re.compile(r"0+(,0+)?|false|no?")
+_LEADING_ZEROS = re.compile(r"^0+(?=[0-9]+$)")  # which a spreadsheet or a typed column drops
 
 
 def parse_targets(
@@ -93,7 +94,9 @@ def parse_events(
     column: Column, layout: HazardLayout, allows_unknown: bool = False
 ) -> tuple[tuple[str, ...], Int32Array]:
     texts, codes = encode_texts(column)
-    names = [_normalize_event(text) for text in texts.to_pylist()]
+    missing_names = {*map(_fold_event, list_missing_values(column.rules, column.name))}
+    missing_names -= {*map(_fold_event, column.rules.literal_values)}
+    names = [_normalize_event(text or "", missing_names) for text in texts.to_pylist()]
     events = tuple(dict.fromkeys([*layout.events, *filter(None, names)]))
     indices = {"": CENSORED} | {name: index for index, name in enumerate(events)}
     codes = np.array([indices[name] for name in names], np.int32)[codes]
@@ -106,10 +109,16 @@ def parse_events(
     return events, codes
 
 
-def _normalize_event(text: str | None) -> str:
+def _fold_event(text: str) -> str:
+    return _LEADING_ZEROS.sub("", normalize_name(text))
+
+
+def _normalize_event(text: str, missing_names: Collection[str]) -> str:
     """Return an empty name for a censored record. A Boolean column has the event 1.
 
     PostgreSQL writes Booleans as f and t, whereas F and T are status codes.
     """
-    name = {"f": "false", "t": "true"}.get(text or "") or normalize_name(text or "")
-    return "" if _NO_EVENT.fullmatch(name) else "1" if name in ("true", "yes", "y") else name
+    name = {"f": "false", "t": "true"}.get(text) or _fold_event(text)
+    if name in missing_names or _NO_EVENT.fullmatch(name):
+        return ""
+    return "1" if name in ("true", "yes", "y") else name
