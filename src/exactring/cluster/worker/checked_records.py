@@ -21,6 +21,7 @@ from exactring.cluster.network.chunk_transfer import (
 from exactring.cluster.worker.cancellation import Cancellation, CancelledError
 from exactring.cluster.worker.engine import Engine
 from exactring.cluster.worker.state.loading import ChunksUnavailableError
+from exactring.datasets.batches import allocate_batch
 from exactring.datasets.source import open_source
 from exactring.errors import CorruptionError, ExactringError, InputError
 from exactring.job.arrays import Batch, Int64Array
@@ -83,13 +84,13 @@ class CheckedRecords:
             self._connection.socket.settimeout(None)
             self._cancellation.add_callback(self._connection.close)
         send_request(self._connection, request)
-        row_count = len(request.indices) // 8
-        batch = Batch(
-            np.empty((row_count, data.numeric_column_count), np.int8),
-            np.empty((row_count, len(data.categorical_cardinalities)), np.int32),
-            np.empty(row_count, np.uint8),
-            np.empty(row_count, np.int32),
+        row_count, categorical_count = (
+            len(request.indices) // 8,
+            len(data.categorical_cardinalities),
         )
+        batch = allocate_batch(row_count, data.numeric_column_count, categorical_count)
+        if data.targets:
+            batch = batch._replace(labels=np.empty((row_count, len(data.targets)), np.uint16))
         for array in batch:
             sent_hash = bytes(self._connection.receive_frame(HASH_SIZE))
             content = self._connection.receive_frame(array.nbytes)
