@@ -1,7 +1,7 @@
 # Accounting for exclusions
 
-**Problem.** Week 1 excludes `4107`, week 2 writes `LN4107`, and that borrower trains the model again with exit code 0
-(`bugs/keys/keys_and_notations.py`). Reader 4 had a rule for each spelling that a tester had found, and each round of tests found more.
+**Problem.** Week 1 excludes `4107`, week 2 writes `LN4107`, and that borrower trains the model again with exit code 0.
+Reader 4 had a rule for each spelling that an independent test had found, and each round of tests found more.
 
 **Decision.** Matching keeps the documented variants. A separate check compares each file's included keys with a profile of all
 earlier weeks: shapes, a sample of 1,024 hashes, and the most records that each exclusion has selected. That check can only refuse.

@@ -6,4 +6,4 @@
 
 **Fix.** It answers 503 while the bundle's `checkpoints/` is absent or gives an error, so the runners wait. **Cost:** they also wait for a deleted bundle.
 
-**Test.** `test_an_absent_bundle_is_an_outage`. The tester's script passes.
+**Test.** `test_an_absent_bundle_is_an_outage`. The reproduction script passes.

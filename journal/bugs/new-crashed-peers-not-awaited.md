@@ -5,6 +5,6 @@
 
 **Cause.** A change for [a smaller cluster's shutdown](new-shutdown-without-notices.md) counted a peer as shut down if it refused connections and the last leader had never seen it.
 
-**Fix.** That change is undone, because the bug that it fixed loses nothing. The tester's script then passed.
+**Fix.** That change is undone, because the bug that it fixed loses nothing. The reproduction script then passed.
 
 **Test.** `tests/cluster/test_shutdown_detection.py::test_crashed_peers_that_a_short_term_omits_are_awaited`.

@@ -12,7 +12,7 @@ holder of its directory's lock, if that has no ledger: the ledger is written bef
 **A second bug**, a lead from reading that the test reproduced: a leader whose own upload of a step failed deleted its predecessor's upload of the same step,
 whose manifest was in flight. Now the shards' names decide, not the step.
 
-**Tests.** `tests/storage/backups/test_backup_cleanup.py`. The tester's script passed with `--after-manifest`, and in two of three runs without. In the third, the abandoned
+**Tests.** `tests/storage/backups/test_backup_cleanup.py`. The reproduction script passed with `--after-manifest`, and in two of three runs without. In the third, the abandoned
 upload was deleted and one backup succeeded, and later ones failed with ENOSPC. Probably the ledgers filled the disk: it has room for 1,150 entries in all three.
 
 **Any other upload**, of another directory or boot, or with a ledger, may have a writer that is only paused. The leader first writes an empty `UPLOAD_ID.cancelled` beside its shards,

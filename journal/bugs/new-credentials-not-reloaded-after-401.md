@@ -6,4 +6,4 @@
 
 **Fix.** 401 does too.
 
-**Test.** `tests/data/test_unusual_store_responses.py`. The tester's script passes.
+**Test.** `tests/data/test_unusual_store_responses.py`. The reproduction script passes.

@@ -7,6 +7,6 @@ With a damaged ledger or job file, the leaver could not supply the history eithe
 
 **Fix.** A peer's listing has the step at which it deleted the run. An inactive run counts as exported if no machine has a later step of it, and it was not continued under a new id.
 
-**Tests.** `test_damaged_copy_of_a_deleted_run_needs_no_copies` and `test_continued_copy_of_a_deleted_run_is_handed_over`. The tester's script passes.
+**Tests.** `test_damaged_copy_of_a_deleted_run_needs_no_copies` and `test_continued_copy_of_a_deleted_run_is_handed_over`. The reproduction script passes.
 
 **Limit.** Earlier releases recorded no deletion. Such a copy must be removed by hand.

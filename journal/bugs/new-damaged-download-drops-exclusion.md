@@ -8,6 +8,6 @@
 
 **Fix.** Every object that is opened as a file is confirmed in that way.
 
-**Test.** `test_damaged_download_drops_no_carried_exclusion`; seen to fail without the fix. The tester's script passes.
+**Test.** `test_damaged_download_drops_no_carried_exclusion`; seen to fail without the fix. The reproduction script passes.
 
 **Cost.** Those files are downloaded twice.

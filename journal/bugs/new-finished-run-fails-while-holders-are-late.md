@@ -8,7 +8,7 @@
 
 **Fix.** Once the last step is saved, bad data only quarantines a machine, so the run waits for its holders or its dataset. `train` has no absent machines, and still fails.
 
-**What failed.** The first fix passed its test but not the tester's script: it learned the saved step only from a publication of the new term, and with
+**What failed.** The first fix passed its test but not the reproduction script: it learned the saved step only from a publication of the new term, and with
 machines absent there was none. It now starts from the discovered head, and the test has a case with an absent machine.
 
 **Test.** `test_finished_run_does_not_fail_on_the_next_dataset_while_chunks_are_absent`, which failed without the fix.

@@ -8,4 +8,4 @@
 
 **Test.** `test_machines_that_leave_before_the_first_record_never_vote`. The reproduction script passes.
 
-**Cost.** Such a leave now includes a handover. In the reproduction script, with 16M parameters, it took 3.3 s, and 17 s on an overloaded host; the tester had measured 3 s.
+**Cost.** Such a leave now includes a handover. In the reproduction script, with 16M parameters, it took 3.3 s, and 17 s on an overloaded host; the original reproduction had measured 3 s.

@@ -6,7 +6,7 @@
 
 **Fix.** If the term has ended after the write, the coordinator stays, and the next term delivers `Done`. It costs a wait for the control store.
 
-**Test.** `tests/cluster/test_outages_after_the_end.py`. The tester's script passes.
+**Test.** `tests/cluster/test_outages_after_the_end.py`. The reproduction script passes.
 
 **The other order.** The same check then saw the write give up just before the lease ended (3 of 6 runs). The leader and the workers exited without a stored outcome,
 so a second coordinator never did. The write now has three attempts, which outlast the lease (`test_a_failed_write_of_the_outcome_is_repeated`).

@@ -12,6 +12,6 @@ A signal between the two modes also leads to a handover now.
 
 **What failed.** At first, an empty machine stored the run as its current one, where only a leader's promise admits a ledger, and the leavers exited with 5. It now stores it in `runs/`.
 
-**Test.** `tests/cli/test_leaves_during_replay.py`; its first test finds no copy of the archives if the handover is taken out. The tester's script passes.
+**Test.** `tests/cli/test_leaves_during_replay.py`; its first test finds no copy of the archives if the handover is taken out. The reproduction script passes.
 
 **Cost.** One more process on each machine. As whenever a run has no leader, the votes of the current run stay until `retire`.

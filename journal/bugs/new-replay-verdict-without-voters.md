@@ -6,4 +6,4 @@
 
 **Fix.** The verdict then uses the step that the coordinator's directory has published. It may be outdated, but it has matched.
 
-**Test.** `test_the_verdict_needs_no_voters`. The tester's script passes.
+**Test.** `test_the_verdict_needs_no_voters`. The reproduction script passes.

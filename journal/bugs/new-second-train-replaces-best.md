@@ -9,4 +9,4 @@
 **Fix.** It evaluates nothing until the command's own cluster has reported a saved step. It also locks `best/`, because the last step
 is validated after the run directory was released.
 
-**Test.** `test_train_on_a_directory_in_use_does_not_validate`; seen to fail without the fix. The tester's script passes.
+**Test.** `test_train_on_a_directory_in_use_does_not_validate`; seen to fail without the fix. The reproduction script passes.

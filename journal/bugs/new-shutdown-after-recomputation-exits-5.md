@@ -6,4 +6,4 @@
 
 **Fix.** A `Start` after `Done` on the same connection leaves the mark clear.
 
-**Test.** `test_shutdown_after_a_recomputation_of_a_stopped_job_exits_with_0`. The tester's script passes.
+**Test.** `test_shutdown_after_a_recomputation_of_a_stopped_job_exits_with_0`. The reproduction script passes.

@@ -4,6 +4,6 @@
 
 **Cause.** The [fix for peers of another cluster](new-other-cluster-receives-handover.md) made `_may_run` treat `HAS_MOVED` like `HAS_LEFT`, although it comes from a start notice.
 
-**Fix.** That line is undone. In the tester's script, the two now exit with 5.
+**Fix.** That line is undone. In the reproduction script, the two now exit with 5.
 
 **Test.** `tests/cluster/test_shutdown_detection.py::test_silent_peers_with_another_coordinator_url_are_no_shutdown`.

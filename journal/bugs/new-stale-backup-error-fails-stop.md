@@ -6,4 +6,4 @@
 
 **Fix.** It requests one unless a last backup has timed out since the latest success.
 
-**Test.** `tests/cluster/test_outages_after_the_end.py`. The tester's script passes.
+**Test.** `tests/cluster/test_outages_after_the_end.py`. The reproduction script passes.

@@ -8,6 +8,6 @@
 
 **Fix.** Every object of a bundle, a dataset or a single output file is read back before the next one is written, and uploaded again if it differs.
 
-**Test.** `tests/data/test_object_store_damage.py`; seen to fail without the fix. The tester's script passes.
+**Test.** `tests/data/test_object_store_damage.py`; seen to fail without the fix. The reproduction script passes.
 
 **Cost.** Each output is downloaded once.
