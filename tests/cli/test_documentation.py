@@ -103,6 +103,16 @@ def test_known_issues_and_expected_failures_correspond():
     assert documented == marked
 
 
+def test_no_test_module_imports_another():
+    pattern = re.compile(r"^\s*(from|import) (tests\S*\.|tests\S* import )test_", re.M)
+    assert [path for path in ROOT.glob("tests/**/*.py") if pattern.search(path.read_text())] == []
+
+
+def test_the_journal_indexes_every_entry():
+    indexed = set(re.findall(r"\]\(([\w.-]+\.md)\)", read_prose(ROOT / "journal/README.md")))
+    assert {path.name for path in ROOT.glob("journal/*.md")} - indexed == {"README.md"}
+
+
 def test_the_quick_tests_exist():
     names = (ROOT / "tests/quick.txt").read_text().split()
     assert "tests/faults/test_crashes.py" in names

@@ -3,6 +3,7 @@ import os
 import pytest
 
 from tests.faults.cluster import Cluster
+from tests.faults.recomputation import ROW_CHECK_OPTIONS
 from tests.faults.train_run import TrainRun
 from tests.faults.workloads import ReferenceCache, Workload
 
@@ -18,8 +19,8 @@ def references(tmp_path_factory):
 
 @pytest.fixture
 def recompute_options():
-    """Most scenarios have row checks alone. test_recomputed_steps.py has the default."""
-    return ("--recompute-fraction", 0)
+    """Most scenarios have row checks alone. repeat_with_recomputation adds the default."""
+    return ROW_CHECK_OPTIONS
 
 
 @pytest.fixture

@@ -7,6 +7,7 @@ import pytest
 from tests.faults import faults
 from tests.faults.disks import list_events
 from tests.faults.processes import TIMEOUT_S
+from tests.faults.recomputation import repeat_with_recomputation
 from tests.faults.scenario import FAILURE_TIMEOUT_S
 from tests.support.waiting import wait_until
 
@@ -87,6 +88,7 @@ def test_export_waits_until_a_stopped_job_has_recomputed_a_lost_chunk(start_clus
     cluster.check_promises()
 
 
+@repeat_with_recomputation()
 def test_every_machine_is_replaced_half_at_a_time_after_sigterm(start_cluster):
     cluster = start_cluster(
         machine_count=6, options=("--archive-interval", 50, "--spare-copies", 0)

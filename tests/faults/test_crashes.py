@@ -9,6 +9,7 @@ import pytest
 from tests.faults import faults
 from tests.faults.disks import inspect_disk
 from tests.faults.processes import TIMEOUT_S
+from tests.faults.recomputation import repeat_with_recomputation
 from tests.support.waiting import wait_until
 
 
@@ -17,6 +18,7 @@ def count_copies(cluster, step):
     return min(map(len, faults.find_holders(cluster, step)), default=0)
 
 
+@repeat_with_recomputation()
 def test_train_survives_kills_and_resumes_on_another_worker_count(create_train_run):
     run = create_train_run()
     run.start(3)
@@ -62,6 +64,7 @@ def test_job_pauses_on_one_machine(start_cluster):
 
 
 @pytest.mark.slow
+@repeat_with_recomputation()
 def test_every_machine_is_replaced_one_by_one(start_cluster):
     cluster = start_cluster(machine_count=3, options=("--archive-interval", 100))
     cluster.wait_for_step(201)
@@ -122,6 +125,7 @@ def test_retired_data_directory_is_refused_and_left_unchanged(start_cluster):
 
 
 @pytest.mark.slow
+@repeat_with_recomputation()
 def test_everything_is_killed_and_resumed_on_another_worker_count(start_cluster):
     cluster = start_cluster(machine_count=3, workers_per_machine=2, coordinator_count=3)
     cluster.kill_hosts(*cluster.hosts)
@@ -144,6 +148,7 @@ def test_sigterm_saves_and_a_restarted_cluster_resumes(start_cluster):
 
 
 @pytest.mark.slow
+@repeat_with_recomputation()
 def test_exclusion_is_added_while_workers_are_ahead_of_the_head(start_cluster):
     """Steps in memory past the new from_step must be discarded, and the old job file must lose."""
     cluster = start_cluster(machine_count=3)

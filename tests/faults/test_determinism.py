@@ -6,6 +6,7 @@ import pytest
 
 from exactring.kernels.backend import list_backend_names
 from tests.faults.disks import read_event_log
+from tests.faults.recomputation import repeat_with_recomputation
 from tests.faults.workloads import Workload
 
 MODEL_5M = Workload(
@@ -92,6 +93,7 @@ def test_model_is_killed_and_resumed_on_8_3_and_5_workers(create_train_run, work
 @pytest.mark.parametrize(
     ("worker_count", "backend"), [(7, "portable"), (8, "avx2"), (64, None)], ids=str
 )
+@repeat_with_recomputation()
 def test_version_2_has_the_one_worker_ledger(create_train_run, worker_count, backend):
     environment = {"EXACTRING_KERNEL": backend} if backend in list_backend_names() else {}
     finish_run(create_train_run(VERSION_2), worker_count, *LONG_TIMEOUT, environment=environment)
@@ -110,6 +112,7 @@ def test_version_3_has_the_one_worker_ledger(create_train_run, worker_count, bac
 
 @pytest.mark.slow
 @pytest.mark.parametrize(("record_count", "batch_size"), [(3, 3), (3, 8), (101, 1)])
+@repeat_with_recomputation()
 def test_fewer_samples_than_workers(create_train_run, record_count, batch_size):
     workload = Workload(steps=20, batch_size=batch_size, record_count=record_count, exclusions=())
     finish_run(run := create_train_run(workload), 7)

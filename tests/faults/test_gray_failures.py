@@ -12,6 +12,7 @@ from tests.faults import faults
 from tests.faults.disks import list_events
 from tests.faults.planted_bugs import build_command
 from tests.faults.processes import PRODUCT
+from tests.faults.recomputation import repeat_with_recomputation
 from tests.faults.scenario import FAILURE_TIMEOUT_S
 from tests.faults.workloads import Workload
 from tests.support.waiting import wait_until
@@ -76,6 +77,7 @@ def run_one_tenth_of_the_time(cluster, machines):
         ("step.before_commit", "error", "failed with OSError"),
     ],
 )
+@repeat_with_recomputation()
 def test_thread_blocks_or_fails_in_mid_run(start_cluster, failpoint, action, expected_reason):
     cluster = start_cluster(thread_count=2)
     cluster.arm_failpoint(f"{failpoint}@{FAULTY_MACHINE}", action)
@@ -105,6 +107,7 @@ def test_stop_returns_when_every_training_thread_is_blocked(start_cluster):
     cluster.check_promises()
 
 
+@repeat_with_recomputation()
 def test_machine_that_omits_a_frame_is_blamed(start_cluster):
     cluster = start_cluster()
     cluster.kill_hosts(FAULTY_MACHINE)
@@ -154,6 +157,7 @@ def test_machine_whose_port_refuses_is_blamed_instead_of_its_peers(start_cluster
     finish_and_check_blame(cluster)
 
 
+@repeat_with_recomputation()
 def test_machine_that_runs_a_tenth_of_the_time_stays_out_until_it_recovers(start_cluster):
     cluster = start_cluster()
     with run_one_tenth_of_the_time(cluster, [FAULTY_MACHINE]):

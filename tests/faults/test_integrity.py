@@ -7,6 +7,7 @@ import pytest
 from tests.faults import faults
 from tests.faults.bit_flips import WORKLOAD, inject_flips
 from tests.faults.planted_bugs import FAULTY_STEP, build_command
+from tests.faults.recomputation import repeat_with_recomputation
 from tests.faults.workloads import Workload
 from tests.support.faults.integrity import finish_after_faulty_machine, list_event_machines
 
@@ -50,6 +51,7 @@ def test_recomputation_raises_no_false_alarm_through_kills(start_cluster):
     assert list_event_machines(cluster, "check_failed") == []
 
 
+@repeat_with_recomputation()
 def test_step_that_differs_from_the_ledger_once_is_recomputed(start_cluster):
     cluster = start_cluster(machine_count=2)
     cluster.wait_for_step(FAULTY_STEP)

@@ -4,6 +4,7 @@ import signal
 
 import pytest
 
+from tests.faults.recomputation import repeat_with_recomputation
 from tests.faults.workloads import Workload
 from tests.support.faults.failpoints import trigger_failpoint
 
@@ -16,6 +17,7 @@ WORKLOAD = Workload(
 
 
 @pytest.mark.parametrize("action", ["kill", "pause"])
+@repeat_with_recomputation()
 def test_one_worker_fails_while_the_others_of_its_machine_continue(start_cluster, action):
     """A paused worker resumes in the middle of its step, after the others have moved on."""
     cluster = start_cluster(

@@ -16,13 +16,12 @@ from tests.faults.bit_flips import flip_resident_bit
 from tests.faults.cluster import Cluster
 from tests.faults.disks import assert_no_worker_errors, inspect_bundle, list_events
 from tests.faults.processes import TIMEOUT_S
+from tests.faults.recomputation import repeat_with_recomputation
 from tests.faults.validate import Reference, find_last_step, split_into_runs, validate_record
 from tests.faults.workloads import Workload
 from tests.support.faults.object_store_faults import damage_cache, upload_dataset
 from tests.support.s3_server import BUCKET, S3Server, requires_s3
 from tests.support.waiting import wait_until
-
-pytestmark = pytest.mark.scale
 
 FAILURE_TIMEOUT_S = 3.0
 OPTIONS = ("--failure-timeout", FAILURE_TIMEOUT_S, "--archive-interval", 100)
@@ -131,6 +130,7 @@ def finish_with_export(cluster):
 
 
 @pytest.mark.parametrize(("numerics_version", "seed"), [(1, 1), (2, 2), (2, 1210)])
+@repeat_with_recomputation(pytest.mark.scale)
 def test_three_zones_through_every_fault_and_a_total_loss(create_scenario, numerics_version, seed):
     generator = random.Random(seed)
     workload = Workload(numerics_version=numerics_version, batch_size=1100)
@@ -176,6 +176,7 @@ def test_three_zones_through_every_fault_and_a_total_loss(create_scenario, numer
 
 @requires_s3
 @pytest.mark.parametrize("numerics_version", [1, 2])
+@pytest.mark.scale
 def test_dataset_and_backup_in_a_failing_object_store(
     create_scenario, tmp_path, monkeypatch, numerics_version
 ):
@@ -214,6 +215,7 @@ def test_dataset_and_backup_in_a_failing_object_store(
         finish_with_export(cluster)
 
 
+@pytest.mark.scale
 def test_faults_while_the_next_forward_pass_overlaps_the_collective(start_cluster):
     sizes, thread_count, machine_count = OVERLAPPED.hidden_sizes, 4, 3
     product_count = OVERLAPPED.batch_size * sizes[1] * (sizes[0] + sizes[2])
@@ -243,6 +245,7 @@ def test_faults_while_the_next_forward_pass_overlaps_the_collective(start_cluste
 
 
 @pytest.mark.parametrize("seed", [0, 1, 1209])
+@pytest.mark.scale
 def test_other_faults_interrupt_handovers(create_scenario, seed):
     """A machine that has exited after SIGTERM loses its disk, so every archive must have moved."""
     generator = random.Random(seed)
@@ -277,6 +280,7 @@ def test_other_faults_interrupt_handovers(create_scenario, seed):
     assert steps >= set(range(100, max(steps), 100))
 
 
+@pytest.mark.scale
 def test_machines_lose_power_while_they_switch_to_the_next_job_and_back(start_cluster, references):
     generator, names = random.Random(0), ["data", "second", "data", "third", "second"]
     workloads = {
@@ -308,6 +312,7 @@ def test_machines_lose_power_while_they_switch_to_the_next_job_and_back(start_cl
         assert validate_record(events, reference) == []
 
 
+@pytest.mark.scale
 def test_parallel_replay_publishes_only_a_growing_verified_prefix(create_scenario):
     workload = Workload(numerics_version=2, steps=2400, batch_size=4096)
     cluster = create_scenario(Cluster, workload, machine_count=3, options=OPTIONS)

@@ -9,18 +9,20 @@ import pytest
 from tests.faults import faults
 from tests.faults.disks import assert_no_worker_errors, list_events
 from tests.faults.planted_bugs import build_command
+from tests.faults.recomputation import repeat_with_recomputation
 from tests.faults.scenario import FAILURE_TIMEOUT_S
 from tests.faults.workloads import Workload
 from tests.support.faults.object_store_faults import damage_cache, upload_dataset
 from tests.support.s3_server import BUCKET, S3Server, requires_s3
 from tests.support.waiting import wait_until
 
-pytestmark = [pytest.mark.scale, requires_s3]
+pytestmark = requires_s3
 
 ROUND_COUNT = 10
 
 
 @pytest.mark.parametrize("seed", range(2))
+@repeat_with_recomputation(pytest.mark.scale)
 def test_machines_fail_during_outages_of_the_store(start_cluster, tmp_path, monkeypatch, seed):
     generator = random.Random(seed)
     with S3Server(tmp_path / "s3") as server:
@@ -53,6 +55,7 @@ def is_blamed_or_quarantined(cluster, machine):
     return machine in [event["machine"] for event in events]
 
 
+@repeat_with_recomputation(pytest.mark.scale)
 def test_flipped_bits_in_prefetched_pages_are_not_taken_for_an_altered_dataset(
     start_cluster, tmp_path, monkeypatch
 ):

@@ -4,6 +4,7 @@ from dataclasses import replace
 
 import pytest
 
+from tests.faults.recomputation import repeat_with_recomputation
 from tests.faults.workloads import Workload
 from tests.support.faults.overflow import OVERFLOWING
 
@@ -17,6 +18,7 @@ def test_unprovable_bound_is_refused_before_step_1(create_train_run):
     assert not list(run.run_directory.glob("**/*.chunks"))
 
 
+@repeat_with_recomputation()
 def test_overflow_stops_every_worker_count_at_the_same_step(create_train_run):
     outcomes = set()
     for worker_counts in ([1], [3], [8, 2]):

@@ -6,6 +6,7 @@ import pytest
 
 from tests.faults import faults
 from tests.faults.disks import read_event_log
+from tests.faults.recomputation import repeat_with_recomputation
 from tests.faults.scenario import FAILURE_TIMEOUT_S
 
 pytestmark = pytest.mark.slow
@@ -51,6 +52,7 @@ def test_machine_is_partitioned_from_all_hosts(start_cluster, direction):
 
 
 @pytest.mark.parametrize("is_one_way", [False, True], ids=["both", "one-way"])
+@repeat_with_recomputation()
 def test_single_link_between_machines_is_cut(start_cluster, is_one_way):
     cluster = start_cluster(machine_count=3, workers_per_machine=2, is_isolated=True)
     faults.partition_network(cluster, ["machine-0"], ["machine-1"], is_one_way)

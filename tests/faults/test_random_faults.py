@@ -10,6 +10,7 @@ import pytest
 
 from tests.faults import faults
 from tests.faults.disks import assert_no_worker_errors
+from tests.faults.recomputation import repeat_with_recomputation
 from tests.faults.scenario import FAILURE_TIMEOUT_S
 from tests.faults.workloads import Workload
 
@@ -24,6 +25,7 @@ WORKER_SIGNAL_COUNT = 40
         for seed in range(16)
     ],
 )
+@repeat_with_recomputation()
 def test_random_faults(start_cluster, seed):
     generator = random.Random(seed)
     cluster = start_cluster(

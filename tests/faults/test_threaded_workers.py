@@ -10,6 +10,7 @@ import pytest
 
 from tests.faults import faults
 from tests.faults.disks import assert_no_worker_errors
+from tests.faults.recomputation import repeat_with_recomputation
 from tests.faults.scenario import FAILURE_TIMEOUT_S
 from tests.faults.workloads import Workload
 
@@ -78,6 +79,7 @@ def test_worker_fails_in_each_phase_of_a_step(start_cluster, shape, action, fail
 
 @pytest.mark.parametrize("seed", range(2))
 @pytest.mark.parametrize("shape", SHAPES)
+@repeat_with_recomputation()
 def test_machines_are_killed_and_paused_at_random_times(start_cluster, shape, seed):
     """Signals also land inside kernels, which have no failpoints."""
     generator = random.Random(seed)

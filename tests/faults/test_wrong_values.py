@@ -7,6 +7,7 @@ import pytest
 from tests.faults import faults
 from tests.faults.disks import read_event_log
 from tests.faults.planted_bugs import FAULTY_STEP, build_command
+from tests.faults.recomputation import repeat_with_recomputation
 from tests.faults.workloads import Workload
 from tests.support.faults.wrong_values import (
     check_job_fails_and_overwrites_nothing,
@@ -17,6 +18,7 @@ from tests.support.waiting import wait_until
 pytestmark = pytest.mark.slow
 
 
+@repeat_with_recomputation()
 def test_machine_with_altered_data_is_left_out(start_cluster, tmp_path):
     dataset = prepare_dataset(tmp_path)
     altered = shutil.copytree(dataset, tmp_path / "altered")
@@ -34,6 +36,7 @@ def test_machine_with_altered_data_is_left_out(start_cluster, tmp_path):
 
 
 @pytest.mark.parametrize("fault", ["bit-flip", "bit-flip-in-snapshot"])
+@repeat_with_recomputation()
 def test_bit_flip_in_one_holder_is_never_published(start_cluster, fault):
     cluster = start_cluster(machine_count=3)
     cluster.product_command = build_command(fault)
@@ -45,6 +48,7 @@ def test_bit_flip_in_one_holder_is_never_published(start_cluster, fault):
     assert "disk" in [event.get("source") for event in events]  # the memory was discarded
 
 
+@repeat_with_recomputation()
 def test_recomputed_step_that_differs_fails_the_job_and_overwrites_nothing(start_cluster):
     check_job_fails_and_overwrites_nothing(start_cluster(machine_count=2), "step-applied-twice")
 
