@@ -1,4 +1,4 @@
-"""Bundles written by an earlier release must verify, replay and predict for good.
+"""Bundles written by an earlier release must verify, replay and predict indefinitely.
 
 Never regenerate them: a failure here means that the arithmetic or a format has changed.
 Each directory's job.toml, and loans.csv, show how it was made, with --archive-interval 25.

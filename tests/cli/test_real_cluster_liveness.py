@@ -1,4 +1,4 @@
-"""Real coordinators and workers that must give way, go on or exit."""
+"""Real coordinators and workers that must resign, continue or exit."""
 
 import shutil
 import subprocess

@@ -52,10 +52,10 @@ def test_client_without_a_certificate_is_refused(credentials):
 
 def test_member_of_another_cluster_is_refused(credentials, tmp_path):
     create_credentials(tmp_path / "other")
-    stranger = load_client_context(tmp_path / "other")
-    stranger.load_verify_locations(credentials / "ca.pem")
+    untrusted_context = load_client_context(tmp_path / "other")
+    untrusted_context.load_verify_locations(credentials / "ca.pem")
     with pytest.raises(ssl.SSLError, match="certificate"):
-        send_byte(load_server_context(credentials), stranger)
+        send_byte(load_server_context(credentials), untrusted_context)
 
 
 def test_key_is_private_and_never_overwritten(credentials):

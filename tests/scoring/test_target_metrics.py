@@ -12,7 +12,7 @@ from exactring.datasets.hazards import CENSORED, find_segments
 from exactring.datasets.manifest import TARGET_SCALE, Target
 from exactring.job.arrays import MASKED_TARGET
 from exactring.numerics.model.formats import LOGIT_LIMIT
-from exactring.numerics.model.loss import compute_probabilities
+from exactring.numerics.objectives.cross_entropy import compute_probabilities
 from exactring.scoring.target_metrics import TargetRows
 from exactring.scoring.target_outputs import compute_predictions, round_to_logits
 

@@ -80,7 +80,7 @@ def run_retire(
         ),
     ] = False,
 ) -> None:
-    """Declare machines gone for good, so that the run no longer waits for them."""
+    """Declare machines permanently lost, so that the run no longer waits for them."""
     from exactring.cluster.run_reader import find_client, open_run
 
     client = find_client(open_run(run, credentials))

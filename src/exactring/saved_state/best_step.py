@@ -12,7 +12,7 @@ _logger = logging.getLogger(__name__)
 
 
 def wait_for_validation(client: CoordinatorClient) -> Status:
-    """Return the status once every step that is saved now is validated, or has failed for good."""
+    """Return the status once each step that is saved now is validated or has no retry left."""
     awaited_steps: set[int] | None = None
     deadline_s = time.monotonic() + RECOVERY_TIMEOUT_S
     while True:

@@ -17,7 +17,7 @@ from exactring.datasets.targets import TargetMatrix
 from exactring.ingest.sources.chunk import Column
 from exactring.ingest.values.target_matrix import parse_durations, parse_events
 from exactring.job.arrays import MASKED_TARGET, Int32Array
-from exactring.numerics.model.loss import compute_probabilities
+from exactring.numerics.objectives.cross_entropy import compute_probabilities
 from exactring.scoring.comparison import RowGroup, compare_cells, get_cell_labels
 from exactring.scoring.metrics import Difference, Float64Array, ScoreHistogram
 from exactring.scoring.target_outputs import round_to_logits

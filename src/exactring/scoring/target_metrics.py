@@ -14,8 +14,8 @@ from exactring.datasets.hazards import Outcomes, get_hazard_layout
 from exactring.datasets.manifest import TARGET_SCALE, Target
 from exactring.datasets.targets import TargetMatrix
 from exactring.job.arrays import MASKED_TARGET, Int32Array
-from exactring.numerics.model.formats import LOGIT_LIMIT, LOSS_FRACTION
-from exactring.numerics.model.loss import SOFTPLUS_TABLE
+from exactring.numerics.model.formats import LOSS_FRACTION
+from exactring.numerics.objectives.cross_entropy import compute_loss
 from exactring.scoring.comparison import RowGroup, build_difference
 from exactring.scoring.incidence_metrics import IncidenceRows
 from exactring.scoring.metrics import (
@@ -134,8 +134,7 @@ class TargetRows:
         labels, outcomes = np.hsplit(labels, [len(self._targets)])
         is_present, logits = labels != MASKED_TARGET, round_to_logits(scores[0])
         values = labels.astype(np.int64)
-        losses = SOFTPLUS_TABLE[LOGIT_LIMIT - logits] * values
-        losses += SOFTPLUS_TABLE[LOGIT_LIMIT + logits] * (TARGET_SCALE - values)
+        losses = compute_loss(logits.astype(np.int64), values)
         row_losses = (losses * is_present).sum(axis=1) / (TARGET_SCALE << LOSS_FRACTION)
         scores = np.stack([compute_predictions(self._targets, scores[0]), *scores[1:]])
         ones = np.ones(len(weights))

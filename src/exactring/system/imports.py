@@ -17,7 +17,7 @@ class _UnusedPackageFinder:
 
 @contextmanager
 def shorten_imports() -> Iterator[None]:
-    """Hide _UNUSED_PACKAGES for good, and keep the garbage collector off the imported objects."""
+    """Hide _UNUSED_PACKAGES permanently, and exempt imported objects from garbage collection."""
     sys.meta_path.insert(0, _UnusedPackageFinder())
     gc.disable()
     try:

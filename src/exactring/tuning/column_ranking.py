@@ -14,7 +14,7 @@ from exactring.job.arrays import MISSING_LEVEL, Batch, Bytes, Int32Array, Int64A
 from exactring.job.layout import ERROR_FRACTION
 from exactring.kernels.jit import compile_kernel
 from exactring.numerics.model.formats import LOGIT_FRACTION, LOGIT_LIMIT
-from exactring.numerics.model.loss import SIGMOID_TABLE
+from exactring.numerics.objectives.cross_entropy import SIGMOID_TABLE
 from exactring.tuning.records import count_minority, draw_sort_keys, select_records, split_by_target
 
 _MAX_VALUE_COUNT = 1 << 26  # records times columns; a larger table is sampled

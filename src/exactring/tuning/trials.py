@@ -18,7 +18,7 @@ from exactring.kernels.task_queue import NO_THREAD_STATE
 from exactring.kernels.threads import ThreadPool
 from exactring.numerics.model.formats import LOGIT_LIMIT, LOSS_FRACTION
 from exactring.numerics.model.inference import compute_logits, compute_probabilities
-from exactring.numerics.model.loss import SOFTPLUS_TABLE
+from exactring.numerics.objectives.cross_entropy import compute_loss
 from exactring.scoring.metrics import ScoreHistogram
 from exactring.step.local_trainer import LocalTrainer
 from exactring.system.background import ThreadExecutor
@@ -130,12 +130,8 @@ class CrossValidation:
         job = self._build_fold_job(settings, training, fold)
         logits = _train_and_predict(job, _MemorySource(training), validation)
         auc = _compute_auc(logits, validation)
-        logits, targets = (
-            logits.clip(-LOGIT_LIMIT, LOGIT_LIMIT),
-            view_targets(validation).astype(np.int64),
-        )
-        losses = SOFTPLUS_TABLE[LOGIT_LIMIT - logits] * targets
-        losses += SOFTPLUS_TABLE[LOGIT_LIMIT + logits] * (TARGET_SCALE - targets)
+        targets = view_targets(validation).astype(np.int64)
+        losses = compute_loss(logits.clip(-LOGIT_LIMIT, LOGIT_LIMIT).astype(np.int64), targets)
         losses = np.where(targets == MASKED_TARGET, 0, losses // TARGET_SCALE)
         return sum((validation.weights.astype(np.int64) @ losses).tolist()), auc
 

@@ -5,7 +5,7 @@ import numpy as np
 from exactring.job.layout import Layout
 from exactring.kernels.threads import ThreadPool
 from exactring.numerics.model.inference import compute_logits, compute_probabilities
-from exactring.numerics.model.loss import SIGMOID_TABLE, SOFTPLUS_TABLE
+from exactring.numerics.objectives.cross_entropy import SIGMOID_TABLE, SOFTPLUS_TABLE
 from tests.support.jobs import build_job
 from tests.support.network import build_reader, draw_batch, draw_tensors, load_weights, sum_slices
 

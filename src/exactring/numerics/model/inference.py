@@ -18,9 +18,9 @@ from exactring.numerics.model.forward import (
     run_forward_units,
 )
 from exactring.numerics.model.level_tables import build_entries
-from exactring.numerics.model.loss import compute_probabilities
 from exactring.numerics.model.network import describe_network, find_block_starts
 from exactring.numerics.model.statistics import get_statistic_count
+from exactring.numerics.objectives.cross_entropy import compute_probabilities
 
 __all__ = ["Predictor", "compute_logits", "compute_probabilities"]
 

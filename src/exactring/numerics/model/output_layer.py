@@ -1,4 +1,4 @@
-"""The objective: the output layer, and the sigmoid cross-entropy of each target.
+"""The output layer, and the weighted loss and error of each target.
 
 A record's targets reach the kernels as bytes: one for a binary label, or two for each entry of its
 row of a target matrix.
@@ -28,11 +28,14 @@ from exactring.kernels.ir.vectors import (
 )
 from exactring.kernels.jit import helper_kernel, inline_kernel
 from exactring.numerics.model.formats import LOGIT_FRACTION, LOGIT_LIMIT, SAMPLE_WEIGHT_FRACTION
-from exactring.numerics.model.loss import SIGMOID_TABLE, SOFTPLUS_TABLE
 from exactring.numerics.model.network import Network
 from exactring.numerics.model.statistics import CLIPPED_LOGITS_INDEX, LOSS_INDEX, TRACE_DIGEST
+from exactring.numerics.objectives.cross_entropy import compute_derivative, compute_loss
 
 MAX_PRODUCT_COUNT = 256  # of an activation and an int16, whose sum fits int32
+
+_compute_loss = inline_kernel(compute_loss)
+_compute_derivative = inline_kernel(compute_derivative)
 
 
 def view_target_bytes(batch: Batch) -> Batch:
@@ -108,9 +111,8 @@ def clip_logit(logit: int) -> int:
 @inline_kernel
 def compute_error(logit: int, target: int, sample_weight: int, weight_shift: int) -> int:
     """Return the weighted error of a clipped logit, for a target that is not masked."""
-    difference = (SIGMOID_TABLE[LOGIT_LIMIT + logit] << TARGET_FRACTION - ERROR_FRACTION) - target
     shift = TARGET_FRACTION - ERROR_FRACTION + SAMPLE_WEIGHT_FRACTION + weight_shift
-    return _round_shift(difference * sample_weight, shift)
+    return _round_shift(_compute_derivative(logit, target) * sample_weight, shift)
 
 
 @helper_kernel
@@ -138,9 +140,7 @@ def compute_errors(
             logit = clip_logit(unclipped)
             if logit != unclipped:
                 statistics[CLIPPED_LOGITS_INDEX] += 1
-            loss = SOFTPLUS_TABLE[LOGIT_LIMIT - logit] * target
-            loss += SOFTPLUS_TABLE[LOGIT_LIMIT + logit] * ((1 << TARGET_FRACTION) - target)
-            loss = _round_shift(loss, TARGET_FRACTION)
+            loss = _round_shift(_compute_loss(logit, target), TARGET_FRACTION)
             row_loss += _round_shift(loss * weight, SAMPLE_WEIGHT_FRACTION)
             errors[row, index] = compute_error(logit, target, weight, network.weight_shift)
         traces[row, TRACE_DIGEST] = row_loss

@@ -1,1 +1,1 @@
-"""Initial weights and integer AdamW."""
+"""Initial weights, and their integer updates: AdamW and Muon."""

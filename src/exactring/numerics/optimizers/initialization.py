@@ -11,11 +11,9 @@ from exactring.job.pilot import build_pilot_job
 from exactring.job.spec import Job
 from exactring.kernels.jit import compile_kernel
 from exactring.kernels.random import Stream, derive_key, draw_bits
+from exactring.numerics.objectives.cross_entropy import compute_prior_logit
 from exactring.numerics.optimizers.monotonic import constrain_initial_weights
 from exactring.numerics.optimizers.quantization import get_master_limit, to_compute_bytes
-
-_LOG_FRACTION = 8
-_LN_2 = 726_817  # with MASTER_FRACTION - _LOG_FRACTION fraction bits
 
 
 def initialize_master(job: Job, layout: Layout, chunk_index: int) -> Int32Array:
@@ -40,7 +38,7 @@ def initialize_master(job: Job, layout: Layout, chunk_index: int) -> Int32Array:
         counts = job.get_training_counts()
         classes = [(item.positive_count, item.record_count) for item in counts.targets or ()]
         classes = classes or [(counts.positive_count, job.get_epoch_size())]
-        master[:] = np.clip([_compute_prior_logit(*item) for item in classes], -limit, limit)
+        master[:] = np.clip([compute_prior_logit(*item) for item in classes], -limit, limit)
     if tensor.ignored_input_count:
         master[:, layout.is_input_ignored[chunk.slices[1]]] = 0
     if job.model.monotonic and tensor.kind == "weight":
@@ -66,15 +64,6 @@ def _get_uniform_bound(job: Job, tensor: Tensor) -> int:
     elif optimizer.scales_initial_variance and tensor.layer_index and not job.model.residual:
         variance *= 2  # a ReLU halves it, and small activations in upper layers turn off
     return math.isqrt(3 * variance // tensor.fan_in)
-
-
-def _compute_prior_logit(positive_count: int, record_count: int) -> int:
-    """Return ln((positive_count + 1) / (negative_count + 1)), to within 0.003."""
-    positive_log, negative_log = (
-        int((count + 1) ** (1 << _LOG_FRACTION)).bit_length()
-        for count in (positive_count, record_count - positive_count)
-    )
-    return (positive_log - negative_log) * _LN_2
 
 
 @compile_kernel("void(int32[:, ::1], uint64, int64, int64, int64)")

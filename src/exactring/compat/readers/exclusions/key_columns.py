@@ -43,7 +43,6 @@ from exactring.compat.readers.version_rules import (
     FrozenNotation,
     get_frozen_notation,
 )
-from exactring.datasets.bitmaps import get_bitmap_name, open_bitmap
 from exactring.datasets.manifest import (
     ColumnKind,
     Manifest,
@@ -60,6 +59,7 @@ from exactring.datasets.stored_exclusions import (
 )
 from exactring.engines.parallel import OrderedPool
 from exactring.errors import InputError, MismatchError
+from exactring.ingest.keys.job_keys import open_excluded_records
 from exactring.ingest.keys.selected_records import SelectedRecords
 from exactring.ingest.options import ColumnFilter, normalize_name
 from exactring.ingest.sources.chunk import Column, Mask, convert_to_mask
@@ -79,7 +79,6 @@ from exactring.ingest.values.text import (
     build_text_array,
     parse_texts,
 )
-from exactring.numerics.sampling.excluded_records import ExcludedRecords
 from exactring.system.resources import count_available_cores
 
 _BLOCK_BYTES = 1 << 20  # a block of one-letter keys takes about 20 times its size
@@ -225,7 +224,7 @@ def find_matching_records(
     names_values = all(item.kind != "range" for item in ranges)
     # The empty line of a record that `prepare` excluded is no missing key.
     excluded = (
-        _open_excluded_records(directory, manifest) if "" in (column_filter.values or ()) else None
+        open_excluded_records(directory, manifest) if "" in (column_filter.values or ()) else None
     )
     missing_counts: list[int] = []
 
@@ -361,13 +360,6 @@ def _match_missing_keys(keys: Column, rules: ValueRules) -> Mask:
     """A --missing-value like 999 that may be an identifier has no _MISSING_PREFIX."""
     texts = build_text_array(["", *list_global_codes(rules, keys.name)])
     return convert_to_mask(pc.is_in(keys.cells, texts))
-
-
-def _open_excluded_records(directory: Path, manifest: Manifest) -> ExcludedRecords:
-    count, records = manifest.record_count, manifest.excluded_records
-    hashes = [records.bitmap_hash] if records and records.bitmap_hash else []
-    bitmaps = [open_bitmap(directory / get_bitmap_name(item), item, count) for item in hashes]
-    return ExcludedRecords(count, manifest.excluded_ranges, bitmaps)
 
 
 def _build_stored_column(

@@ -12,7 +12,6 @@ from exactring.job.arrays import MAX_SAMPLE_WEIGHT, UNIT_SAMPLE_WEIGHT
 from exactring.job.layout import (
     ACTIVATION_FRACTION,
     DELTA_FRACTION,
-    ERROR_FRACTION,
     INPUT_FRACTION,
     INT8_LIMIT,
     INT16_LIMIT,
@@ -27,11 +26,11 @@ from exactring.job.targets import compute_weight_shift
 from exactring.numerics.model import formats
 from exactring.numerics.model.formats import ACTIVATION_LIMIT, MANTISSA_LIMIT
 from exactring.numerics.model.gradients.keep_probability import compute_thresholds
+from exactring.numerics.objectives.cross_entropy import MAX_ERROR, MAX_LOSS
 from exactring.numerics.optimizers.schedule import get_momentum_shift
 
 _INT64_LIMIT = 2**63 - 1
 _BACKWARD_LIMIT = MANTISSA_LIMIT << formats.MAX_ROUNDING_SHIFT
-_LARGEST_LOSS = (formats.LOGIT_LIMIT + 1) << (formats.LOSS_FRACTION - formats.LOGIT_FRACTION)
 
 
 class _Bound(NamedTuple):
@@ -63,7 +62,7 @@ def _list_bounds(job: Job, layout: Layout) -> Iterator[_Bound]:
 
 
 def _compute_largest_error(job: Job) -> int:
-    largest_error = (_get_largest_sample_weight(job) << ERROR_FRACTION) // UNIT_SAMPLE_WEIGHT
+    largest_error = _get_largest_sample_weight(job) * MAX_ERROR // UNIT_SAMPLE_WEIGHT
     if job.optimizer.backward_sampling:  # it multiplies an error up to its threshold
         return max(largest_error, int(compute_thresholds(job).max()))
     return largest_error
@@ -110,7 +109,7 @@ def _bound_batch_sums(job: Job, layout: Layout) -> Iterator[_Bound]:
     largest_terms = {
         "hidden.gradient": (MANTISSA_LIMIT << max_exponent) * ACTIVATION_LIMIT,
         "output.gradient": _compute_largest_error(job) * ACTIVATION_LIMIT,
-        "loss": _LARGEST_LOSS * largest_weight // UNIT_SAMPLE_WEIGHT * layout.target_count,
+        "loss": MAX_LOSS * largest_weight // UNIT_SAMPLE_WEIGHT * layout.target_count,
     }
     if job.optimizer.algorithm == "muon":  # a geometric series of totals
         shift = get_momentum_shift(job)

@@ -1,18 +1,28 @@
-"""Tables of the sigmoid and of the binary cross-entropy, indexed by logit + LOGIT_LIMIT.
+"""The sigmoid cross-entropy: its loss, derivative, prediction, initial bias and bounds.
 
-The decimal module rounds exp and ln correctly, so the tables are the same on every platform.
+The tables are indexed by logit + LOGIT_LIMIT. The decimal module rounds exp and ln correctly, so
+they are the same on every platform.
 """
 
 from decimal import Decimal
+from typing import TypeVar
 
 import numpy as np
 from numpy.typing import NDArray
 
-from exactring.job.arrays import Int32Array, Int64Array
+from exactring.job.arrays import TARGET_FRACTION, Int32Array, Int64Array
 from exactring.job.layout import ERROR_FRACTION
 from exactring.numerics.model.formats import LOGIT_FRACTION, LOGIT_LIMIT, LOSS_FRACTION
 from exactring.system.decimal_contexts import build_context
 
+Integers = TypeVar("Integers", int, Int64Array)
+
+# Of one target with the sample weight 1. checks/bounds.py proves the accumulators from them.
+MAX_LOSS = (LOGIT_LIMIT + 1) << (LOSS_FRACTION - LOGIT_FRACTION)
+MAX_ERROR = 1 << ERROR_FRACTION
+
+_LOG_FRACTION = 8
+_LN_2 = 726_817  # with MASTER_FRACTION - _LOG_FRACTION fraction bits
 _PROBABILITY_FRACTION = 40
 _CONTEXT = build_context(19)  # one machine word; a test compares the tables with 50 digits
 
@@ -38,6 +48,32 @@ def _build_tables() -> tuple[Int64Array, Int64Array, Int64Array]:
 
 # SOFTPLUS_TABLE holds ln(1 + e**logit): the loss of label 0, and of label 1 at the negated logit.
 SIGMOID_TABLE, _PROBABILITY_TABLE, SOFTPLUS_TABLE = _build_tables()
+
+
+def compute_loss(logit: Integers, target: Integers) -> Integers:
+    """Return the loss of a clipped logit, at LOSS_FRACTION + TARGET_FRACTION.
+
+    Kernels call it with scalars, and metrics with arrays.
+    """
+    complement = (1 << TARGET_FRACTION) - target
+    positive_loss: Integers = SOFTPLUS_TABLE[LOGIT_LIMIT - logit] * target
+    negative_loss: Integers = SOFTPLUS_TABLE[LOGIT_LIMIT + logit] * complement
+    return positive_loss + negative_loss
+
+
+def compute_derivative(logit: int, target: int) -> int:
+    """Return the derivative of the loss by a clipped logit, at TARGET_FRACTION."""
+    sigmoid: int = SIGMOID_TABLE[LOGIT_LIMIT + logit] << TARGET_FRACTION - ERROR_FRACTION
+    return sigmoid - target
+
+
+def compute_prior_logit(positive_count: int, record_count: int) -> int:
+    """Return the initial bias: ln((positive_count + 1) / (negative_count + 1)), within 0.003."""
+    positive_log, negative_log = (
+        int((count + 1) ** (1 << _LOG_FRACTION)).bit_length()
+        for count in (positive_count, record_count - positive_count)
+    )
+    return (positive_log - negative_log) * _LN_2
 
 
 def compute_probabilities(logits: Int32Array) -> NDArray[np.float64]:
