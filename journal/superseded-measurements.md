@@ -153,3 +153,41 @@ On one core and the dense workload, the AVX2 and portable kernels of release 0.1
 ## Start-up
 
 Compiling the kernels takes **90 s** on one core (target 60 s). With a [copied cache](../docs/guides/operations.md), a machine starts in 4 s.
+
+## Correlated failures
+
+These runs had `--recompute-fraction 0`, and predate the current machine lifecycle.
+
+The [weekly job](../docs/internals/architecture.md#terms) at batch 65,536 ran on 64 one-core virtual machines in three zones, with `--min-workers 40` and otherwise default options. A zone of 22
+machines was destroyed. No step was recomputed, training resumed from memory after 8.2 s, and a new step was published after 13.5 s. Moving the chunks then stopped
+training for another 9 s. That is one run, at commit 171b46d; its ledger of 400 steps equals that of a clean one-worker run.
+
+The rest is one run each on one busy host, with one worker for each machine, a state of 56 MB unless stated, an archive every 100 steps and otherwise default options.
+Readers were checked throughout, and each ledger equals that of a clean one-worker run.
+
+| Fault | Machines | Result |
+|---|---|---|
+| One of three zones destroyed | 64 | Nothing recomputed; a new step published after 1.6 s |
+| All holders of a chunk destroyed | 64 | 9 s of training recomputed; a new step after 24 s; every archive exported |
+| The same | 30 | 5 s recomputed; a new step after 26 s; every archive exported |
+| Every machine replaced, a third at a time | 64 | Each third exited after 3.2 to 3.5 s; nothing recomputed |
+| The same, with the 112 MB for each machine that the weekly job has on 64 | 12 | 4.7 to 5.7 s; nothing recomputed |
+
+Receiving and serving 38 MB of spare copies over TLS, as each of 64 machines does for the weekly job, takes 0.30 to 0.34 s of processor time:
+0.7% of one core. That is the difference from `--spare-copies 0` on a finished job, in three alternating runs.
+
+## Backups
+
+With 64 machines on one busy host, a state of 389 MB and a local SeaweedFS, an upload took 2.3 to 9.3 s. After all were killed, 48 new machines published a new
+step 17 and 27 s after their start, not counting the coordinator's read of the shards (`python -m benchmarks.backup_resume 50m`, two runs).
+With the weekly model's 2.4 GB on nine machines of one busy host, an upload took 4 to 8 s, and six new machines published the resumed step after 43 s (one run).
+
+## The promises on 64 machines
+
+These runs predate the current machine lifecycle, choice of the head and dataset format.
+At commit 171b46d, one job of each numerics version ran on 64 real machines in three zones, with its dataset and backup in an object store. The faults were packet loss, clock
+skew, a slow disk, a capped link, a throttled and a paused machine, partitions, outages of the store, a killed coordinator, power losses, lost voters with empty and old
+disks, 335 bit flips, a handover, and a total loss that was resumed from the backup. Then the weekly job [lost a zone](#correlated-failures).
+No read of 79,823 broke a promise. Six of the seven disk audits passed; the other ignored a disk that the test had restored without syncing it.
+[fault-testing](fault-testing.md#bit-flips-and-an-object-store-on-64-real-machines) has the durations and the bugs found.
+A shorter repetition at commit e1cb33f, also on 64 machines, found no violation in 38,017 reads and four audits.
