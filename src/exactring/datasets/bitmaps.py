@@ -1,7 +1,9 @@
 """The files of exclusions that are too scattered for ranges: one bit for each record."""
 
 import hashlib
-from collections.abc import Mapping
+import zlib
+from collections.abc import Iterator, Mapping
+from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
@@ -9,6 +11,7 @@ import numpy as np
 
 from exactring.datasets.manifest import read_verified_file
 from exactring.datasets.record_set_files import get_bitmap_name as get_bitmap_name
+from exactring.datasets.regular_files import read_regular_file
 from exactring.errors import InputError
 from exactring.job.arrays import Bytes
 from exactring.job.spec import Job, JobPaths
@@ -16,6 +19,9 @@ from exactring.object_store import S3Path
 from exactring.object_store.operations import ObjectVersion
 
 Bitmaps = Mapping[str, Bytes]  # by SHA-256
+
+MIN_COMPRESSED_BYTES = 16 << 20  # from this size on, a dataset in a store also has a small copy
+_BLOCK_BYTES = 4 << 20
 
 # By SHA-256, the latest bitmap from an object store. A command opens it several times.
 _downloads: dict[str, tuple[ObjectVersion, bytes]] = {}
@@ -36,6 +42,26 @@ def open_bitmap(path: Path, bitmap_hash: str, record_count: int) -> Bytes:
     return bitmap
 
 
+def get_compressed_path(path: Path) -> Path:
+    return path.with_name(f"{path.stem}.zlib")
+
+
+def compress_bitmap(bitmap: Bytes) -> bytes:
+    compressor = zlib.compressobj(strategy=zlib.Z_RLE)
+    return compressor.compress(bitmap.data) + compressor.flush()
+
+
+def read_compressed_bitmap(path: Path, byte_count: int) -> Iterator[bytes]:
+    """Yield up to byte_count bytes of the compressed copy of path, which may be absent or damaged."""
+    if isinstance(path, S3Path) and byte_count >= MIN_COMPRESSED_BYTES:
+        with suppress(OSError, InputError, zlib.error):
+            content = read_regular_file(get_compressed_path(path), byte_count, False)
+            decompressor = zlib.decompressobj()
+            for start in range(0, byte_count, _BLOCK_BYTES):
+                yield decompressor.decompress(content, min(_BLOCK_BYTES, byte_count - start))
+                content = decompressor.unconsumed_tail
+
+
 def get_downloaded_bitmap(bitmap_hash: str) -> bytes | None:
     """Return the content that open_bitmap has verified, if this process still has it."""
     return download[1] if (download := _downloads.get(bitmap_hash)) else None
@@ -43,7 +69,10 @@ def get_downloaded_bitmap(bitmap_hash: str) -> bytes | None:
 
 def _download_bitmap(path: S3Path, version: Any, bitmap_hash: str) -> bytes:
     if not (download := _downloads.get(bitmap_hash)) or download[0] != version:
-        download = version, read_verified_file(path, bitmap_hash, version.st_size)
+        content = b"".join(read_compressed_bitmap(path, version.st_size))
+        if hashlib.sha256(content).hexdigest() != bitmap_hash:
+            content = read_verified_file(path, bitmap_hash, version.st_size)
+        download = version, content
         _downloads.clear()
         _downloads[bitmap_hash] = download
     return download[1]

@@ -37,7 +37,7 @@ TaskUpload = Callable[[DirectoryUpload], Set[str]]  # returns the names of its f
 _DATASET_FILE_NAME = re.compile(
     r"(records|index)\.bin|(vocabulary|keys)-\d+\.txt|keys-\d+\.index"
     r"|(notation|schema|lineage|distributions|exclusions|parts|checksums)\.json"
-    r"|(excluded|exclusions)-[0-9a-f]{64}\.bin"
+    r"|(excluded|exclusions)-[0-9a-f]{64}\.(bin|zlib)"
 )
 _PART_NAME = re.compile(PART_NAME_PATTERN)
 

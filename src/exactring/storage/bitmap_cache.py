@@ -4,7 +4,7 @@ from collections.abc import Callable, Iterator
 from contextlib import suppress
 from pathlib import Path
 
-from exactring.datasets.bitmaps import Bitmaps, open_bitmap
+from exactring.datasets.bitmaps import Bitmaps, open_bitmap, read_compressed_bitmap
 from exactring.datasets.record_set_files import get_bitmap_name
 from exactring.errors import InputError
 from exactring.job.arrays import Bytes
@@ -43,10 +43,12 @@ def load_cached_bitmaps(
             if dataset is not None and bitmap_hash == job.data.bitmap_hash:
                 # This spares the coordinator's link. A holder-only machine may lack the dataset.
                 path, byte_count = dataset / get_bitmap_name(bitmap_hash), -(-record_count // 8)
+                own_copies = (
+                    read_compressed_bitmap(path, byte_count),
+                    *list_file_copies(path, byte_count),
+                )
                 with suppress(OSError, InputError, StoreUnavailableError):
-                    store.restore_blob(
-                        bitmap_hash, map(count_parts, list_file_copies(path, byte_count))
-                    )
+                    store.restore_blob(bitmap_hash, map(count_parts, own_copies))
             copies = map(count_parts, list_coordinator_copies(bitmap_hash))
             if not store.restore_blob(bitmap_hash, copies):
                 raise InputError(f"the coordinator's {get_bitmap_name(bitmap_hash)} was altered")

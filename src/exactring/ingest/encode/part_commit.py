@@ -2,6 +2,7 @@
 
 import hashlib
 from collections.abc import Iterable, Sequence
+from functools import partial
 from pathlib import Path
 
 import msgspec
@@ -9,7 +10,8 @@ import numpy as np
 from msgspec import UNSET, UnsetType
 from msgspec.structs import replace
 
-from exactring.datasets.bitmaps import get_bitmap_name
+from exactring.datasets import bitmaps
+from exactring.datasets.bitmaps import compress_bitmap, get_bitmap_name, get_compressed_path
 from exactring.datasets.manifest import KeyColumn, Manifest, TargetTotals
 from exactring.datasets.parts import PARTS_NAME, Extent, PartTable
 from exactring.errors import InputError
@@ -24,6 +26,8 @@ from exactring.ingest.encode.part_writer import (
 )
 from exactring.ingest.keys.selected_records import SelectedRecords
 from exactring.job.spec import RecordSet
+from exactring.object_store import S3Path
+from exactring.system.background import start_daemon_call
 from exactring.system.files import replace_durably, write_durably
 
 
@@ -61,7 +65,7 @@ def commit_parts(plan: PartPlan, summaries: Iterable[PartSummary]) -> Manifest:
         record_count=plan.record_count,
         positive_count=0 if has_matrix else label.value_sum,
         excluded_ranges=tuple((start, stop) for start, stop in excluded.list_ranges().tolist()),
-        excluded_records=write_bitmap(directory, excluded),
+        excluded_records=write_bitmap(directory, excluded, isinstance(plan.output, S3Path)),
         index_hash=index_hashes[0],
         key_columns=tuple(
             KeyColumn(name=name, file_hash=file_hash, type=plan.key_types[name])
@@ -73,13 +77,20 @@ def commit_parts(plan: PartPlan, summaries: Iterable[PartSummary]) -> Manifest:
     )
 
 
-def write_bitmap(directory: Path, excluded: SelectedRecords) -> RecordSet | UnsetType:
+def write_bitmap(
+    directory: Path, excluded: SelectedRecords, is_remote: bool = False
+) -> RecordSet | UnsetType:
     """Store the bitmap of excluded, if it has one, and return its description."""
     if excluded.bitmap is None:
         return UNSET
+    compressed = None
+    if is_remote and len(excluded.bitmap) >= bitmaps.MIN_COMPRESSED_BYTES:
+        compressed = start_daemon_call(partial(compress_bitmap, excluded.bitmap), "bitmap")
     records = excluded.describe_bitmap()
-    with replace_durably(directory / get_bitmap_name(str(records.bitmap_hash))) as file:
+    with replace_durably(path := directory / get_bitmap_name(str(records.bitmap_hash))) as file:
         file.write(excluded.bitmap.data)
+    if compressed:
+        write_durably(get_compressed_path(path), compressed.result())
     return records
 
 
