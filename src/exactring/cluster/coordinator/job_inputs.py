@@ -14,8 +14,11 @@ from exactring.job.spec import Job, RowMap
 from exactring.storage.blob_store import BlobStore, open_run_blobs
 from exactring.storage.commit_record import EMPTY_HASH, Hash, hash_content
 from exactring.storage.stored_paths import decode_paths
+from exactring.system.background import ThreadExecutor
 from exactring.system.decoding import DECODE_ERRORS
 from exactring.system.files import create_directory, write_durably
+
+_RESTORE_THREAD_COUNT = 4  # so that downloading, hashing and syncing overlap
 
 
 class _ResolvedJob(msgspec.Struct, frozen=True):
@@ -36,10 +39,12 @@ def store_job_inputs(run: RunSettings, store: BlobStore) -> None:
     """Store the blobs of run, and then the job that refers to them."""
     # The leader loads those of a stored run from the machines, if the dataset has others.
     sidecar_hashes = run.package.sidecar_hashes if run.package else ()
-    for blob_hash in sorted(
-        collect_memory_blobs(run) if run.is_restored else list_input_hashes(run)
-    ):
-        is_stored = store.restore_blob(blob_hash, list_input_copies(run, blob_hash))
+    hashes = sorted(collect_memory_blobs(run) if run.is_restored else list_input_hashes(run))
+    with ThreadExecutor(_RESTORE_THREAD_COUNT, "blobs") as executor:
+        results = list(
+            executor.map(lambda x: store.restore_blob(x, list_input_copies(run, x)), hashes)
+        )
+    for blob_hash, is_stored in zip(hashes, results, strict=True):
         if not is_stored and blob_hash not in sidecar_hashes:
             raise InputError(f"{_describe_missing_blob(run, blob_hash)}, and has no intact copy")
     if run.job_file_hash is None:
