@@ -52,7 +52,7 @@ def compress_bitmap(bitmap: Bytes) -> bytes:
 
 
 def read_compressed_bitmap(path: Path, byte_count: int) -> Iterator[bytes]:
-    """Yield up to byte_count bytes of the compressed copy of path, which may be absent or damaged."""
+    """Yield up to byte_count bytes from the compressed copy, which may be absent or damaged."""
     if isinstance(path, S3Path) and byte_count >= MIN_COMPRESSED_BYTES:
         with suppress(OSError, InputError, zlib.error):
             content = read_regular_file(get_compressed_path(path), byte_count, False)
