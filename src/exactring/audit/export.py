@@ -3,6 +3,7 @@
 import importlib.metadata
 import platform
 import shutil
+from collections.abc import Callable
 from concurrent.futures import Future
 from contextlib import closing, suppress
 from functools import partial
@@ -72,9 +73,9 @@ def export_signed_bundle(
     signing_key: SigningKey | None,
     step: Step = None,
     *,
-    awaits_validation: bool = False,
+    require_validation: Callable[[], None] | None = None,
 ) -> Verification:
-    """With awaits_validation, the event log is copied once the saved step is validated."""
+    """require_validation is called before the event log, which has the results, is copied."""
     source = open_saved_run(run, credentials, step)
     if isinstance(source, BundleSource) and source.step != source.bundle.summary.step:
         raise InputError(f"--step {step}: a bundle is copied whole; export that step from the run")
@@ -90,7 +91,7 @@ def export_signed_bundle(
             if signing_key is None:
                 return copy
         else:
-            problems = _write_bundle(source, writer, awaits_validation)
+            problems = _write_bundle(source, writer, require_validation)
         _seal_bundle(writer, signing_key)
         bundle = Bundle(directory)
         verification = check_bundle(bundle, streamed_names=writer.checksums.keys())
@@ -142,7 +143,7 @@ def _report_export(source: Source, bundle: Bundle, verification: Verification) -
 
 
 def _write_bundle(
-    source: ClusterSource, writer: BundleWriter, awaits_validation: bool
+    source: ClusterSource, writer: BundleWriter, require_validation: Callable[[], None] | None
 ) -> list[str]:
     """Return, for each archive that the bundle lacks, the cause."""
     directory, file_copies = writer.directory, dict[str, Future[None]]()
@@ -186,8 +187,8 @@ def _write_bundle(
         write_durably(directory / LINEAGE_NAME, lineage)
     write_durably(directory / JOB_NAME, _encode_document(job))
     write_durably(directory / LEDGER_NAME, encode_entries(history.entries))
-    if awaits_validation:
-        source.wait_for_validation()
+    if require_validation:
+        require_validation()
     write_durably(directory / EVENTS_NAME, source.read_events())
     summary = _summarize_history(history, checkpoints, dataset_path)
     write_durably(directory / SUMMARY_NAME, _encode_document(summary))

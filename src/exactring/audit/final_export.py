@@ -3,18 +3,23 @@
 import logging
 import sys
 import tempfile
+from functools import partial
 from pathlib import Path
+
+import msgspec
 
 from exactring.audit.export import export_signed_bundle
 from exactring.audit.verify import check_bundle
+from exactring.cluster.client import CoordinatorClient
 from exactring.cluster.logs import configure_logging
 from exactring.cluster.processes import exit_with_parent
 from exactring.cluster.settings import CoordinatorSettings
 from exactring.cluster.status import Status
 from exactring.datasets.lineage_revisions import find_removed_column
-from exactring.errors import ExactringError, InputError
+from exactring.errors import ExactringError, IncompleteCopyError, InputError
 from exactring.job.hashes import hash_job
 from exactring.object_store import RequestRefusedError, S3Path, StoreUnavailableError, parse_path
+from exactring.saved_state.best_step import wait_for_validation
 from exactring.saved_state.outputs import check_bundle_directory, find_written_bundle
 from exactring.saved_state.signatures import SigningKey, compute_signer, decode_signing_key
 from exactring.system.files import create_directory
@@ -52,7 +57,7 @@ def find_exported_status(
     elif (signer := check_bundle(bundle).signer) != compute_signer(signing_key):
         problem = f"whose signer is {signer or 'nobody'}, unlike --signing-key"
     else:
-        return bundle.read_full_status()
+        return msgspec.structs.replace(bundle.read_full_status(), validation_error=None)
     raise InputError(f"--output {output_directory} already has a bundle {problem}")
 
 
@@ -66,6 +71,15 @@ def _check_writable(output_directory: Path) -> None:
             raise InputError(f"cannot write --output {output_directory}: {error}") from error
 
 
+def require_validation(client: CoordinatorClient) -> None:
+    """A bundle is never replaced, so one that lacks a result would keep another best step."""
+    status = wait_for_validation(client)
+    if steps := list(status.pending_validation_steps):
+        if status.validation_error is None:  # after SIGTERM, or under a new leader
+            raise ExactringError(f"the validation of steps {steps} was interrupted")
+        raise IncompleteCopyError(f"steps {steps} were not validated: {status.validation_error}")
+
+
 def run_export(
     parent_pid: str, url: str, output_directory: str, credentials: str, validates: str = ""
 ) -> int:
@@ -73,13 +87,15 @@ def run_export(
     exit_with_parent(int(parent_pid))
     configure_logging("export")
     signing_key = decode_signing_key(sys.stdin.buffer.read())
+    credentials_path = Path(credentials) if credentials else None
     try:
+        client = CoordinatorClient(url, credentials_path)
         verification = export_signed_bundle(
             url,
             parse_path(output_directory),
-            Path(credentials) if credentials else None,
+            credentials_path,
             signing_key,
-            awaits_validation=bool(validates),
+            require_validation=partial(require_validation, client) if validates else None,
         )
     except (ExactringError, OSError) as error:
         sys.stdout.write(str(error))

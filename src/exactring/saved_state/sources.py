@@ -167,7 +167,7 @@ class ClusterSource:
 
     def _read_selected_history(self, step: int | Literal["best"]) -> History:
         """Return the history up to step. An earlier release may have kept it as the best one."""
-        if step == "best" and (status := self.wait_for_validation()).best_step is not None:
+        if step == "best" and (status := self._wait_for_validation()).best_step is not None:
             step = get_best_step(status)
         if isinstance(reader := self._reader, DirectoryReader):
             record = read_best_record(reader.directory, is_required=step == "best")
@@ -179,7 +179,7 @@ class ClusterSource:
             step = get_best_step(status)
         return _truncate_history(self._read_history(step), step)
 
-    def wait_for_validation(self) -> Status:
+    def _wait_for_validation(self) -> Status:
         """Return a status with the results of all steps that are saved now, if they can be had."""
         if (client := find_client(self._reader)) and (
             status := wait_for_validation(client)

@@ -164,3 +164,23 @@ def test_rows_that_cannot_be_read_fail_the_command_and_the_next_start_validates(
         coordinator, _ = start_coordinator(stack, reference.job, run, *options, *listen_options)
         status = json.loads(coordinator.communicate(timeout=COMMAND_TIMEOUT_S)[0])
         assert (coordinator.returncode, select_results(status)) == (0, reference.results)
+
+
+@pytest.mark.slow
+def test_no_bundle_is_written_until_every_step_is_validated(reference, tmp_path):
+    holdout, run, bundle = tmp_path / "holdout.parquet", tmp_path / "run", tmp_path / "bundle"
+    options = "--validate", holdout, "--output", bundle, "--exit-when-done", "--failure-timeout", 2
+    with ExitStack() as stack:
+        shutil.copy(reference.holdout, holdout)
+        coordinator, url = start_coordinator(stack, reference.job, run, *options)
+        holdout.unlink()
+        machines = [start_machine(stack, url, tmp_path / x, "--exit-when-done") for x in "ab"]
+        assert coordinator.wait(COMMAND_TIMEOUT_S) == 5
+        assert not bundle.exists()
+        assert holdout.name in list_events(run, "export_failed")[-1]["reason"]
+
+        shutil.copy(reference.holdout, holdout)
+        listen_options = "--listen", url.removeprefix("http://")
+        coordinator, _ = start_coordinator(stack, reference.job, run, *options, *listen_options)
+        assert [item.wait(COMMAND_TIMEOUT_S) for item in (coordinator, *machines)] == [0, 0, 0]
+    assert select_results(run_json_command("status", bundle)) == reference.results

@@ -33,8 +33,10 @@ class BundleExporter:
         message = message or f"its process ended with code {exit_code}"
         self._event_log.append("export_failed", {"reason": message})
         self.failure_count += 1
-        is_written = exit_code == IncompleteCopyError.exit_code  # without some archives
-        if is_written or self.failure_count == EXPORT_ATTEMPT_COUNT:
+        is_final = (
+            exit_code == IncompleteCopyError.exit_code
+        )  # an archive or a validation is lacking
+        if is_final or self.failure_count == EXPORT_ATTEMPT_COUNT:
             raise IncompleteCopyError(
                 f"the job has finished, but its export failed: {message}. The workers keep running"
             )
