@@ -16,7 +16,7 @@ from exactring.cluster.processes import exit_with_parent
 from exactring.cluster.settings import CoordinatorSettings
 from exactring.cluster.status import Status
 from exactring.datasets.lineage_revisions import find_removed_column
-from exactring.errors import ExactringError, IncompleteCopyError, InputError
+from exactring.errors import ExactringError, InputError
 from exactring.job.hashes import hash_job
 from exactring.object_store import RequestRefusedError, S3Path, StoreUnavailableError, parse_path
 from exactring.saved_state.best_step import wait_for_validation
@@ -43,7 +43,7 @@ def find_exported_status(
     except RequestRefusedError:
         raise
     except StoreUnavailableError as error:
-        _logger.warning("--output %s is checked only at the end: %s", output_directory, error)
+        _logger.warning("--output %s is checked once it answers: %s", output_directory, error)
         return None
     status, values = bundle.status, run.excluded_values
     if status.job_hash != hash_job(run.job):
@@ -75,9 +75,8 @@ def require_validation(client: CoordinatorClient) -> None:
     """A bundle is never replaced, so one that lacks a result would keep another best step."""
     status = wait_for_validation(client)
     if steps := list(status.pending_validation_steps):
-        if status.validation_error is None:  # after SIGTERM, or under a new leader
-            raise ExactringError(f"the validation of steps {steps} was interrupted")
-        raise IncompleteCopyError(f"steps {steps} were not validated: {status.validation_error}")
+        cause = status.validation_error or "interrupted"
+        raise ExactringError(f"steps {steps} were not validated: {cause}")
 
 
 def run_export(

@@ -177,3 +177,23 @@ def test_the_job_reaches_its_bundle(reference, tmp_path, monkeypatch, inject_fau
     steps, lines = [status.saved_step for status in cluster.statuses], ledger.splitlines()
     assert steps == sorted(steps) and len({status.run_id for status in cluster.statuses}) == 1
     assert all(status.chain_hash in lines[status.saved_step] for status in cluster.statuses)
+
+
+@pytest.mark.slow
+@requires_s3
+def test_command_that_is_repeated_during_an_outage_finds_its_bundle(
+    reference, tmp_path, monkeypatch
+):
+    """The workers have exited, so only --output shows that the job has ended."""
+    job, _ = reference
+    run, bundle = tmp_path / "run", f"s3://{BUCKET}/bundle"
+    command = "coordinator", job, "--run-dir", run, "--listen", "127.0.0.1:0", "--output", bundle
+    with S3Server(tmp_path / "store") as server:
+        server.configure_clients(monkeypatch)
+        run_command("export", job.parent / "run", "--output", bundle)
+        server.is_down = True
+        with start_command(*command, "--exit-when-done") as coordinator:
+            wait_until(lambda: list_events(run, "term_started"), TIMEOUT_S)
+            server.is_down = False
+            assert coordinator.wait(COMMAND_TIMEOUT_S) == 1
+        run_command(*command, "--exit-when-done")

@@ -157,6 +157,8 @@ async def _serve_requests(
         exporter = BundleExporter(settings, storage.store.url, event_log)
         job_end = _wait_for_end(settings, candidate, storage, exporter, stop_signals)
         tasks.append(asyncio.create_task(job_end))
+        if settings.output is not None:
+            tasks.append(asyncio.create_task(exporter.wait_for_earlier_bundle(settings.output)))
         if settings.run.validation_inputs:
             tasks.append(asyncio.create_task(candidate.validator.run(lambda: candidate.driver)))
         if settings.store_url is not None:
