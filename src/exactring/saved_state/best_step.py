@@ -44,6 +44,6 @@ def get_best_step(status: Status) -> int:
         )
     if status.best_step is None:
         raise InputError("--step best needs a run with --validate, and a validated step")
-    if steps and has_ended:
+    if has_ended and (steps or status.saved_step != status.total_steps):
         _logger.warning("--step best is the best up to step %s only", status.validation_step)
     return status.best_step

@@ -13,7 +13,9 @@ import pytest
 
 from exactring import api
 from exactring.cluster.settings import DEFAULT_ARCHIVE_COUNT, list_validation_steps
+from exactring.cluster.status import Status
 from exactring.errors import InputError
+from exactring.saved_state.best_step import get_best_step
 from tests.support.commands import (
     COMMAND_TIMEOUT_S,
     list_events,
@@ -184,3 +186,10 @@ def test_no_bundle_is_written_until_every_step_is_validated(reference, tmp_path)
         coordinator, _ = start_coordinator(stack, reference.job, run, *options, *listen_options)
         assert [item.wait(COMMAND_TIMEOUT_S) for item in (coordinator, *machines)] == [0, 0, 0]
     assert select_results(run_json_command("status", bundle)) == reference.results
+
+
+@pytest.mark.parametrize("saved_step", [100, 300])
+def test_the_best_step_of_an_unfinished_backup_has_a_warning(saved_step, caplog):
+    steps = {"saved_step": saved_step, "validation_step": saved_step, "best_step": 40}
+    assert get_best_step(Status(state="stopped", total_steps=300, **steps)) == 40
+    assert ("best up to step 100 only" in caplog.text) == (saved_step == 100)
