@@ -41,4 +41,28 @@ Excluding one week by `opened` read every record's key in the coordinator.
 | The lowest and highest key in each index entry | Chosen: 16 bytes for 4,096 records |
 
 Computed for seven days of 2 billion ordered records, that leaves an index of 27 MB and 110 MB of keys, instead of 22 GB. The job also counts the labels of those records, 0.7 GB, now on eight threads.
-Values and text ranges still read the whole column, because a variant of a key may be in any block.
+On a dataset of that shape, a proxy counted 0.96 GB of keys and records.
+
+Values at first read the whole column, because a variant of a key may be in any block. But the variants of `L-007` all have its number, unless they are days or times with those digits.
+So the bounds now cover padded and prefixed numbers, and such a value reads the blocks of its number, its month and its day. A test compares that with the whole column.
+Other values, unordered keys and text ranges still read everything. So does `rebuild`, which has only the values' digests.
+
+## The files of a job
+
+At the week's shape, the coordinator downloaded the bitmap of 250 MB four times and the vocabularies once, each with confirmation, although hashes cover them: 3.2 GB by calculation. Each machine downloaded the bitmap twice.
+The proxy now counts each once. A dataset in a store also has the bitmap compressed, to 4.3 MB, so 64 machines download 0.3 GB instead of 16. Replacing the raw file would have changed every reader; the copy is optional and verified by the same hash.
+
+The coordinator still needs 13.5 s until it listens, on a busy host with a local store: 2 s of imports, 2.3 s for the keys, 2.4 s for the labels and 3.7 s to store the files. Storing them on four threads showed no gain in one
+run at a higher load. So a first step within 15 s is out of reach while the job hash needs the labels' counts, and the vocabularies are copied before the start.
+
+## The replay of the week
+
+A job of 1,250 steps has two intervals by default. More archives would allow 16 side by side, on 16 x 8 cores. These are estimates from the step of 0.43 s on 64 machines; neither was run.
+
+| | A step | Replay | Other cost |
+|---|---|---|---|
+| One ring | 0.8 to 1.0 s | 17 to 21 minutes | 10 GB of cache on each machine |
+| 16 intervals | 20 s, for 8,192 requests at blocks of 256 | 26 minutes | 14 more checkpoints, or 34 GB: 3.5 minutes at 160 MB/s in the export, in `verify` and again before the replay |
+
+So the ring stays the default, and so does the archive interval. But the ring needs its whole share cached: with blocks of 16, 5% uncached would cost 1.5 s of requests in each step, and the default cache is half of the free disk.
+The rest of a share therefore stays in memory, up to a third of it. Taking more of the disk would have competed with the saves.

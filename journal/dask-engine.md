@@ -37,7 +37,57 @@ the erasures, and 5 s the parsing of times in listings, which is now `datetime.f
 - Dask's nanny sets `MALLOC_TRIM_THRESHOLD_`, which also fixes glibc's `mmap` threshold. With that variable a local scan had 4.4 million page faults instead of 0.3, and 26 s of system time instead of 8. Workers now call `mallopt`.
 - A `rebuild` into a store checked a job's exclusions in the staged key files, whose parts the tasks had already uploaded. The first test missed it, because its dataset was too small for parts.
 
+## At full size
+
+`phases` in the output of `--json` divides the 204 s that 2 billion rows took on 64 x 8 cores, while one machine's workers were killed every 30 s.
+
+| Phase | Wall, s | Tasks' total / 512, s | Longest task, s | Client's processor time, s |
+|---|---|---|---|---|
+| Start, listing, footers, exclusions | 11.9 | 0.5 | | 9.4 |
+| Scan | 53.0 | 35.7 | 35.1 | 9.6 |
+| Resolve and account | 7.1 | | | 6.3 |
+| Count | 14.7 | 3.5 | 10.2 | 3.7 |
+| Fit | 14.5 | 0.4 | 9.6 | 0.6 |
+| Encode | 77.8 | 48.5 | 60.4 | 10.8 |
+| Join, store and close | 19.6 | | 5.7 | 10.0 |
+
+While all had tasks, the machines were 85 to 90% busy, at 90 to 125 MB/s each. So the limit is processor time, which the tunnels and the store's servers share, and not the network.
+The guess had been that the client explains the miss. The tails were larger: about 55 s in which all but a few machines were idle. One machine was busy in each of them.
+
+One host cannot prepare that input, so the client was profiled with tasks that return shifted copies of one file's result: 1,908 files, 2 million erasures and 18 million keys.
+The first version copied the first file, whose cell trees have 20 times as many subtrees as a later one's, and repeated one key sample. It showed 127 s, mostly of no real cause.
+
+The figures below are single runs on a host with a load of 35 to 95. The first five changes were measured together, in separate phases. Their effect on real machines was not measured here.
+
+| Change | Measure | Before | After |
+|---|---|---|---|
+| Eight footers in a task | Wall time of the plan with 4 workers, s | 9.2 | 2.6 |
+| A sort instead of `np.unique`, which hashes | Account, s | 4.4 | 1.7 |
+| The bytes of a checkpoint's results outside the JSON | Client during encode, s | 7.2 | 3.7 |
+| A vocabulary's task file without its 264 MB of hashes | Longest fit, s | 9.3 | 5.3 |
+| Workers delete the shuffle's objects, and upload while the client does | Store, with the change before, s | 10.3 | 4.8 |
+| glibc for Arrow's buffers, without `mmap` | Workers' system and user time for 8.4 million rows, s | 19.5, 72.5 | 9.7, 72.9 |
+| The levels beside the vocabularies; deletion beside the encode tasks | Not timed; they had taken 2.8 and 2.0 s | | |
+
+For the allocator, jemalloc was 30% slower. `MIMALLOC_PURGE_DELAY` gained as much as glibc, but a worker has loaded Arrow before it meets our code.
+
+### Late tasks
+
+The last quarter of the running tasks get a copy one median duration after the last task has started. With less delay, equal machines would repeat about 6% of the downloads for nothing.
+Tracking each task's age was rejected by calculation: a slow machine's old tasks cannot be copied before workers are idle, and its newest one then sets the end anyway.
+
+The copy that loses is no longer cancelled. Dask cannot stop it, and would give the next stage's tasks to its busy worker. Copies, and stages of few tasks, go to the hosts that have finished the most.
+Results are unpacked as they arrive, since one late task had postponed that for all later ones.
+
+Sleeping tasks on 8 hosts of 3 workers, of which one host is six times slower; wall time in alternating runs:
+
+| Stage | Without copies, s | With copies, s |
+|---|---|---|
+| 90 tasks of 1.5 s | 10.1, 11.8, 10.2 | 8.8, 8.7, 8.7 |
+| 22 tasks of 0.5 s | 3.6, 3.6, 3.5 | 1.7, 1.7, 1.8 |
+
 ## Not done
 
 The rows of a group that two tasks share still pass through the client: by calculation 0.5 GB of 210 at 2,000 tasks. So does the bitmap of 250 MB.
-A `rebuild` checks a job's own exclusions on the client. Stages run one after another, although the numeric fit could overlap the shuffle.
+A `rebuild` checks a job's own exclusions on the client. The encode tasks match the exclusions again, which is an eighth of their time.
+The client digests 2 million erasures on one thread, in 3 s, and the commit lists the output four times.

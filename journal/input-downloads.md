@@ -20,6 +20,9 @@ An upload's ETag is a known function, since we choose its parts. If it equals th
 
 For four files of 92 MB on SeaweedFS, a proxy counted 2.14 times the input, and no read-back. The excess is planning, mostly the first row group, which the client reads with confirmation.
 
+For eight files it counted 2.064: each file twice, its footer twice more, and the first row group four times more. That gives 2.002 for 1,908 files. Planning could use the scan's
+checksums instead of confirming, but would still exceed 2, so it was left. [Copies of late tasks](dask-engine.md#late-tasks) add up to 7%.
+
 ## Scoring has one pass
 
 So nothing later confirms its download, and it took each range twice, one request after the other. But a task usually has a whole file, and the ETag of a whole object is a known function of its bytes once the part size is known.

@@ -1,6 +1,6 @@
 # The speed of `prepare` on wide rows
 
-The target was three times the speed of commit d4ffc713, and that of DuckDB with Polars, on `benchmarks.wide_loans` with 0.1% erasures. The first is met, and the second is not.
+The target was three times the speed of commit d4ffc713, and that of DuckDB with Polars, on `benchmarks.wide_loans` with 0.1% erasures. Threads met only the first.
 [Performance](../docs/reference/performance.md#prepare) has the runs.
 
 ## The floor
@@ -41,7 +41,20 @@ Page faults were the first guess for the idle cores, and it was wrong: removing 
 
 The last pass peaked at 3.4 GB, because each chunk's kept mask was a view of that chunk's whole cached buffer. A copy made it 1.5 GB.
 
+## Processes
+
+The larger chunks were not enough: a scan on eight threads used 2.8 cores, and the many small calls for the key columns took 41% of the threads' time for 16% of the work.
+So a large input now runs in child processes. One run each of 8.4 million rows, on 8 cores of a busy host:
+
+| Seconds | Scan | Count | Fit | Encode | Command |
+|---|---|---|---|---|---|
+| Threads | 12.8 | 2.4 | 1.8 | 2.6 | 23.1 |
+| Processes | 13.5, 10.9 | 0.9, 0.9 | 0.8, 0.7 | 1.8, 1.6 | 21.0, 17.2 |
+
+Each process first spent 3.6 s on imports there, hence the threshold of 134 million cells; they now skip SciPy and pandas, as the command does. The cost is memory: about 0.9 GB for each process, instead of 2.3 GB in all.
+`multiprocessing` would fork a process with threads, or import the caller's script. A local Dask cluster would need the extra, and keeps no parsed rows. So the pool is 150 lines of our own.
+
 ## Not tried
 
-Local processes instead of threads would allow small chunks. Parquet's own dictionaries would spare finding the distinct cells.
+Parquet's own dictionaries would spare finding the distinct cells.
 The cached rows take about 330 bytes each, which the peers do not write, and a third of the processor time is still the system's.

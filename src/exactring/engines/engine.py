@@ -29,7 +29,7 @@ _PENDING_TASKS_PER_WORKER = 8  # so that one long task leaves no worker idle
 _MAX_SHARED_VALUE_COUNT = 8
 _MAX_BUSY_THREAD_COUNT = 12  # further threads mostly wait for the interpreter lock
 _MIN_PROCESS_COUNT = 4  # fewer threads seldom do
-_MEMORY_BYTES_PER_PROCESS = 3 << 29  # twice what one needs
+_MEMORY_BYTES_PER_PROCESS = 3 << 29  # one needs about 1 GB
 
 
 class EngineUsageError(InputError):
