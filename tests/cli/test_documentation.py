@@ -116,4 +116,7 @@ def test_the_journal_indexes_every_entry():
 def test_the_quick_tests_exist():
     names = (ROOT / "tests/quick.txt").read_text().split()
     assert "tests/faults/test_crashes.py" in names
-    assert [name for name in names if not (ROOT / name).exists()] == []
+    for name in names:
+        path, _, function_name = name.partition("::")
+        assert (ROOT / path).exists(), name
+        assert not function_name or f"def {function_name}(" in (ROOT / path).read_text(), name
