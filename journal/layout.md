@@ -23,6 +23,26 @@ shared parser can change an old hash, so `tests/compat/` rebuilds bundles that t
 - The cycle of `job/spec.py` and `job/record_sets.py` had two edges. The job's hashes moved up to `job/hashes.py`, and the check of packed ranges down to `job/packed_integers.py`.
 - A script moved each test helper that another module imported, with the definitions that it needs, to `tests/support/`. No test body changed.
 
+## The extension points, tried
+
+Each was added on a scratch branch from the architecture page, and then removed.
+
+| Addition | Edits | Result |
+|---|---|---|
+| A health check for overlong steps | A new file, and one call | The simulator quarantined the right machine |
+| Arrow IPC files as input | A new file of 10 lines, and one entry of `READERS` | The dataset hash of the same table in Parquet; `rebuild` worked |
+| The squared error of the sigmoid as objective | A new file, and 1 to 5 lines in each of five others | It trained, exported, and replayed on another worker count |
+
+The objective was not tried as the page first described it, which took 15 files in four packages. Reading those showed that the loss was written three times, in a kernel, in the metrics and in the
+trials of `init`, and that its bounds and initial bias were elsewhere again. They are now one module, whose plain functions serve NumPy directly and Numba through `inline_kernel`.
+The five remaining edits select the objective. A registry would remove three of them, but it would have one entry, and put a branch or another table into the output kernel. Not built.
+
+## Duplicates
+
+A search for six equal lines, or lines of equal shape, gave 56 pairs in the source, the benchmarks and the shared test code, without boilerplate. Nearly all were parameter lists, imports or keyword arguments.
+It missed the three copies of the loss, which are two lines each. Comparing the syntax trees of all functions found two equal bodies, both shared with the frozen readers. The one that opens a stored
+format now exists once. The other decides how a range is read, so the frozen readers keep their copy.
+
 ## What went wrong
 
 - The kernel cache's key covers every module that a kernel imports, including `errors.py` and `system/files.py`. An edit of a docstring there costs 135 s of
