@@ -196,6 +196,15 @@ def test_changed_keys_that_equal_an_ordinary_week_are_refused(preparer, keys, la
         assert "no earlier key was found" in str(preparer.result.warnings)
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a sentinel has its shape")
+def test_key_truncated_to_the_length_of_a_sentinel_is_refused(preparer):
+    prepare_week(preparer, [[*CODES, "UNKNOWN"]], CODES[EXCLUDED_INDEX])
+    with pytest.raises(InputError):
+        prepare_week(
+            preparer, [[*delete_excluded_key(CODES), "UNKNOWN", CODES[EXCLUDED_INDEX][:7]]]
+        )
+
+
 @pytest.mark.parametrize("reader_version", [3, 4])
 @pytest.mark.parametrize("keys", [NUMBERS, format_keys("{}", 1, 601), LOANS, UUIDS])
 def test_first_week_after_an_upgrade_accepts_deleted_rows(preparer, reader_version, keys):
