@@ -13,6 +13,7 @@ from exactring.datasets.stored_lineage import read_dataset_lineage
 from exactring.errors import InputError, MismatchError
 from tests.support.audit.rebuild import ROW_COUNT, build_bundle, build_rows
 from tests.support.commands import run_command, run_json_command
+from tests.support.exclusions import exclude_values
 from tests.support.ingest.snapshots import (
     add_deletion_vector,
     create_iceberg_table,
@@ -83,3 +84,28 @@ def test_each_table_returns_to_its_snapshot_and_schema(tmp_path):
     assert not rebuild_dataset(bundle, inputs, tmp_path / "rebuilt").warnings
     snapshots = read_dataset_lineage(tmp_path / "rebuilt").snapshots
     assert [(item.first_source, item.source_count) for item in snapshots] == [(0, 1), (2, 2)]
+
+
+def test_table_without_files_may_be_among_the_inputs(tmp_path):
+    inputs = [tmp_path / "closed", tmp_path / "open"]
+    for seed, root in enumerate(inputs):
+        write_deltalake(root, build_rows(seed))
+    DeltaTable(inputs[0]).delete()
+    bundle = build_bundle(tmp_path, inputs)
+    write_deltalake(inputs[0], build_rows(2), mode="append")
+    assert not rebuild_dataset(bundle, inputs, tmp_path / "rebuilt").warnings
+
+
+@pytest.mark.xfail(strict=True, raises=MismatchError, reason="edited files are paired by order")
+def test_later_version_may_rewrite_each_file_without_its_excluded_records(tmp_path):
+    """A rewritten file has a random name, and so another position in the snapshot."""
+    root, parts = tmp_path / "loans", [build_rows(number) for number in range(12)]
+    for rows in parts:
+        write_deltalake(root, rows, mode="append")
+    erased_keys = [rows["id"][3].as_py() for rows in parts]
+    bundle = build_bundle(tmp_path, root, excluded_filters=[exclude_values("id", *erased_keys)])
+    for key in erased_keys:
+        DeltaTable(root).delete(f"id = '{key}'")
+    version = DeltaTable(root).version()
+    result = rebuild_dataset(bundle, root, tmp_path / "rebuilt", snapshot=version)
+    assert len(result.unmatched_sources) == len(erased_keys)

@@ -245,6 +245,10 @@ def test_a_later_dataset_inherits_the_targets_and_their_values(preparer):
     assert list_names(result)[3:6] == ["default_12", "prepaid_12", "cancelled_12"]
     assert result.manifest.preprocessing.targets[0].negative_labels == ("no", "unknown")
 
+    week = replace_column(build_week(1), "cured", [None] * 3000)
+    with pytest.raises(InputError, match="options of all the other targets, and --ignore cured"):
+        preparer.prepare_inputs(week, **inherited)
+
     kept = ColumnFilter(column="late", values=[""])
     options = inherited | {"label": "late", "excluded_filters": [kept]}
     stored = preparer.prepare_inputs(build_week(1), **options).manifest.preprocessing

@@ -47,7 +47,8 @@ def check_target_values(
         if totals.record_count == 0:
             raise InputError(
                 f"target column {spelling!r} has no value in any included row from 0 to "
-                f"{manifest.record_count - 1}; remove its option, and pass --ignore {spelling}"
+                f"{manifest.record_count - 1}; pass the options of all the other targets, and "
+                f"--ignore {spelling}"
             )
         for label in sorted({*item.positive_labels} - seen):
             message = f"no record has --positive-label {label!r} in column {spelling!r}"
@@ -74,7 +75,8 @@ def _check_outcomes(
     if last_index + 1 < len(horizons):
         raise InputError(
             f"no record has a duration above {horizons[last_index]} in column {duration!r}, so "
-            f"the targets of --horizon {horizons[last_index + 1]} have no value; remove it"
+            f"the targets of --horizon {horizons[last_index + 1]} have no value; pass all the "
+            "target options without it"
         )
     if last_index < len(horizons) and last_segment + 1 < SEGMENT_COUNT:
         warn(

@@ -18,6 +18,11 @@ def list_input_files(
     paths = list(map(parse_path, [inputs] if isinstance(inputs, str | os.PathLike) else inputs))
     # A directory of Parquet files may have become a table since `prepare`.
     tables = listing.find_tables(paths) if recorded or snapshot is not None else {}
+    # The lineage does not record a table that had no files.
+    locations = [item.location for item in recorded]
+    unused = {index for index in tables if str(paths[index].absolute()) not in locations}
+    if snapshot is None and unused and len(tables) - len(unused) == len(recorded):
+        return list_input_files([x for i, x in enumerate(paths) if i not in unused], recorded, None)
     if snapshot is not None:
         listing.check_table_count(len(tables), snapshot)
         snapshot_id = listing.parse_snapshot_id(snapshot)
