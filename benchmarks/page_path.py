@@ -10,6 +10,7 @@ import argparse
 import json
 import multiprocessing
 import os
+import resource
 import tempfile
 import threading
 import time
@@ -104,6 +105,7 @@ def run_worker(arguments, directory, rank, slices, ports, barrier, results) -> N
         if step == WARM_UP_STEP_COUNT + 1:
             start_s, own_s = time.process_time(), 0.0
             received_sizes.clear()
+            switch_count = resource.getrusage(resource.RUSAGE_SELF).ru_nvcsw
         barrier.wait()
         asked_at_s = time.perf_counter()
         window = prefetcher.wait_for_slice(step, cursor, range(*edges))
@@ -115,7 +117,9 @@ def run_worker(arguments, directory, rank, slices, ports, barrier, results) -> N
         time.sleep((1 - IDLE_NETWORK_SHARE) * arguments.batch / arguments.rate)
         prefetcher.notify_idle_network()
         time.sleep(IDLE_NETWORK_SHARE * arguments.batch / arguments.rate)
-    results.put((waits_s, time.process_time() - start_s - own_s, own_s, sum(received_sizes)))
+    switch_count = resource.getrusage(resource.RUSAGE_SELF).ru_nvcsw - switch_count
+    fetch_s = time.process_time() - start_s - own_s
+    results.put((waits_s, fetch_s, own_s, sum(received_sizes), switch_count))
     barrier.wait()
 
 
@@ -156,7 +160,7 @@ def main() -> None:
         reports = [results.get(timeout=900) for _ in range(count)]
         for process in multiprocessing.active_children():
             process.kill()
-    waits_s, fetch_s, read_s, byte_counts = map(np.array, zip(*reports, strict=True))
+    waits_s, fetch_s, read_s, byte_counts, switch_counts = map(np.array, zip(*reports, strict=True))
     stalls_s, sample_count = waits_s.max(axis=0), arguments.steps * arguments.machines
     result = {
         "first_step_s": stalls_s[0],
@@ -169,6 +173,7 @@ def main() -> None:
         "fetch_processor_ms_per_machine_step": 1e3 * fetch_s.sum() / sample_count,
         "read_processor_ms_per_machine_step": 1e3 * read_s.sum() / sample_count,
         "received_mb_per_machine_step": byte_counts.sum() / 1e6 / sample_count,
+        "thread_switches_per_machine_step": switch_counts.sum() / sample_count,
     }
     print(json.dumps({name: round(float(value), 2) for name, value in result.items()}))
 

@@ -117,9 +117,23 @@ def test_copies_wait_for_a_lost_machine_unless_many_shards_are_uncached(exchange
     exchange.list_shards = lambda _: {2}
     assert refill_twice(exchange, monkeypatch) == {0}
     exchange.find_uncached_share = lambda: 0.5
-    assert refill_twice(exchange, monkeypatch, pacer=(pacer := Mock())) == {0, 1}
+    (pacer := TransferPacer()).download_shard = Mock()
+    assert refill_twice(exchange, monkeypatch, pacer=pacer) == {0, 1}
     assert not pacer.download_shard.called
     assert refill_twice(exchange, monkeypatch, elapsed_s=61) == {0, 1, 2}
+
+
+def test_a_cold_download_stays_urgent_in_the_next_generation(exchange, monkeypatch):
+    monkeypatch.setattr(shard_refill, "LAZY_DELAY_S_PER_BYTE", 1)
+    exchange.cache.delete_shards([1])
+    exchange.find_uncached_share, pacer = lambda: 0.5, TransferPacer()
+    with monkeypatch.context() as patch:
+        patch.setattr(shard_cache, "open_output", Mock(side_effect=OSError("full")))
+        assert refill_twice(exchange, monkeypatch, pacer=pacer) == {0, 2}
+    exchange.find_uncached_share = lambda: 0.01
+    assert refill_twice(exchange, monkeypatch, pacer=pacer) == {0, 1, 2}
+    exchange.cache.delete_shards([1])
+    assert refill_twice(exchange, monkeypatch, pacer=pacer) == {0, 2}
 
 
 def test_a_paced_download_reads_one_turn_each_time_that_the_network_is_idle(exchange, monkeypatch):

@@ -10,7 +10,7 @@ from exactring import api
 from exactring.audit.run_settings import load_job_or_bundle
 from exactring.cluster.protocol import Member
 from exactring.cluster.worker.cancellation import Cancellation
-from exactring.cluster.worker.pages import page_prefetch, page_windows
+from exactring.cluster.worker.pages import page_exchange, page_prefetch, page_windows
 from exactring.cluster.worker.pages.page_exchange import PageExchange, Peers
 from exactring.cluster.worker.pages.page_prefetch import PagePrefetcher
 from exactring.data.synthetic_files import write_synthetic_loans
@@ -67,6 +67,35 @@ def test_first_step_does_not_wait_for_a_shard(stored, monkeypatch, tmp_path):
         may_download.set()
         cache = window.result().cache
         wait_until(lambda: len(cache.list_cached_shards()) == cache.shard_count, 120)
+    finally:
+        may_download.set()
+        peers.cancellation.cancel()
+
+
+@pytest.mark.parametrize("do_shards_arrive", [True, False])
+def test_many_uncached_pages_wait_for_their_shards_while_those_arrive(
+    stored, monkeypatch, tmp_path, do_shards_arrive
+):
+    stored[0].configure_clients(monkeypatch)
+    monkeypatch.setattr(page_exchange, "_MAX_COLD_REQUEST_COUNT", 0)
+    monkeypatch.setattr(page_exchange, "_DOWNLOAD_POLL_INTERVAL_S", 0.05)
+    monkeypatch.setattr(
+        page_exchange, "_DOWNLOAD_PROGRESS_TIMEOUT_S", 60 if do_shards_arrive else 1
+    )
+    job, may_download, download_shard = stored[1], threading.Event(), ShardCache.download_shard
+    monkeypatch.setattr(
+        ShardCache, "download_shard", lambda *x: may_download.wait() and download_shard(*x)
+    )
+    prefetcher = PagePrefetcher(job, Schedule(job), LOCATION, tmp_path, None)
+    peers = Peers([Member("machine", "127.0.0.1", 0, 1, True)], 0, None, Cancellation())
+    try:
+        prefetcher.begin_generation(peers)
+        window = start_daemon_call(lambda: prefetcher.wait_for_slice(1, 0, range(64)), "step")
+        with pytest.raises(TimeoutError):
+            window.result(0.9)
+        if do_shards_arrive:
+            may_download.set()
+        assert_step_records(window.result(50), stored, 1)
     finally:
         may_download.set()
         peers.cancellation.cancel()

@@ -55,9 +55,12 @@ class RemoteDataset:
 
     def estimate_cost_bytes(self, page_numbers: Int64Array) -> int:
         """Return the size of a sequential download that costs as much as fill_table."""
-        request_count = len(self._find_request_cuts(page_numbers)) + 1
         gaps = np.diff(page_numbers) * self.reader.layout.stored_page_bytes
-        return request_count * _MAX_GAP_BYTES + int(gaps[gaps <= _MAX_GAP_BYTES].sum())
+        gap_bytes = int(gaps[gaps <= _MAX_GAP_BYTES].sum())
+        return self.count_requests(page_numbers) * _MAX_GAP_BYTES + gap_bytes
+
+    def count_requests(self, page_numbers: Int64Array) -> int:
+        return len(self._find_request_cuts(page_numbers)) + bool(len(page_numbers))
 
     def _find_request_cuts(self, page_numbers: Int64Array) -> Int64Array:
         offsets = page_numbers * self.reader.layout.stored_page_bytes

@@ -24,6 +24,10 @@ from exactring.transport.endpoint import TlsContexts
 
 _NO_SOURCE = -1
 _LOCATION_LIFETIME_S = 5.0
+MAX_LAZY_UNCACHED_SHARE = 0.05  # of all shards; above it, their owners download at full speed
+# More requests of all workers together would slow those downloads more than the steps gain.
+_MAX_COLD_REQUEST_COUNT = 2048
+_DOWNLOAD_POLL_INTERVAL_S, _DOWNLOAD_PROGRESS_TIMEOUT_S = 1.0, 15.0
 _NO_ROWS = np.empty(0, np.int64)
 
 _logger = logging.getLogger(__name__)
@@ -109,12 +113,14 @@ class PageExchange:
         Raises StoreUnavailableError if no machine has a page and the store does not answer.
         """
         if self._has_recent_locations():  # else each call would ask all machines for lost shards
+            self._wait_for_downloads(table.page_numbers[rows])
             rows = self._read_uncached_rows(table, rows)
         rows = self._read_from_sources(table, rows, self._sources)
         if len(rows):  # a joiner's shards are still with their previous owners
             rows = self._read_from_sources(table, rows, self.second_owners)
         if len(rows):
             self.locate_shards()
+            self._wait_for_downloads(table.page_numbers[rows])
             rows = self._read_from_sources(table, rows, self._sources)
         rows = self._read_uncached_rows(table, rows)
         groups = [rows[part] for _, part in self.cache.split_pages(table.page_numbers[rows])]
@@ -163,6 +169,21 @@ class PageExchange:
         if (page := self.cache.reader.find_bad_page(PageTable(page_numbers, pages))) is not None:
             raise ConnectionError(f"page {page} from {address} does not match the dataset hash")
         return pages
+
+    def _wait_for_downloads(self, page_numbers: Int64Array) -> None:
+        """At a cold start, wait while many of the pages are uncached and shards still arrive."""
+        shards, deadline_s = page_numbers // self.cache.shard_page_count, math.inf
+        uncached_share = math.inf
+        while (share := float(self._is_uncached.mean())) > MAX_LAZY_UNCACHED_SHARE:
+            if share < uncached_share:
+                uncached_share, deadline_s = share, time.monotonic() + _DOWNLOAD_PROGRESS_TIMEOUT_S
+            count = self.cache.dataset.count_requests(page_numbers[self._is_uncached[shards]])
+            is_cheap = count * len(self.peers.members) <= _MAX_COLD_REQUEST_COUNT
+            if is_cheap or time.monotonic() >= deadline_s:
+                return
+            self.peers.cancellation.raise_if_cancelled()
+            time.sleep(_DOWNLOAD_POLL_INTERVAL_S)
+            self.locate_shards()
 
     def _has_recent_locations(self) -> bool:
         return time.monotonic() < self._located_at_s + _LOCATION_LIFETIME_S

@@ -15,7 +15,7 @@ from functools import partial
 
 import numpy as np
 
-from exactring.cluster.worker.pages.page_exchange import PageExchange
+from exactring.cluster.worker.pages.page_exchange import MAX_LAZY_UNCACHED_SHARE, PageExchange
 from exactring.cluster.worker.pages.store_access import MAX_WITNESS_COUNT
 from exactring.cluster.worker.pages.transfer_pacer import TransferPacer
 from exactring.datasets.shard_cache import ShardCache
@@ -25,7 +25,6 @@ from exactring.object_store import StoreUnavailableError
 RETRY_INTERVAL_S = 1.0
 _MAX_POLL_INTERVAL_S = 10.0
 _DOWNLOAD_THREAD_COUNT = 4
-_MAX_LAZY_UNCACHED_SHARE = 0.05
 # A lost machine often returns with its shards. So a lazy copy of 75 MB waits for 75 s.
 LAZY_DELAY_S_PER_BYTE = 1e-6
 
@@ -61,17 +60,19 @@ def _download_share(
 ) -> None:
     cache, cancellation = exchange.cache, exchange.peers.cancellation
     while not cancellation.is_cancelled and (missing := cache.share - cache.list_cached_shards()):
-        is_lazy = exchange.find_uncached_share() <= _MAX_LAZY_UNCACHED_SHARE
-        if is_lazy and not (missing := _select_due_shards(cache, missing)):
+        is_cold = exchange.find_uncached_share() > MAX_LAZY_UNCACHED_SHARE
+        pacer.urgent_shards = urgent = missing if is_cold else missing & pacer.urgent_shards
+        if not (missing := urgent or _select_due_shards(cache, missing)):
             return
         try:
             exchange.access.check_store()
             readers = dict.fromkeys(missing, cache.dataset.read_pages)
-            _download_shards(exchange, readers, pacer if is_lazy else None)
+            _download_shards(exchange, readers, None if urgent else pacer)
         except StoreUnavailableError:
             if not _copy_from_peers(exchange, missing):
                 report_store_failure()
                 time.sleep(RETRY_INTERVAL_S)
+    pacer.urgent_shards -= cache.list_cached_shards()
 
 
 def _select_due_shards(cache: ShardCache, shards: frozenset[int]) -> frozenset[int]:

@@ -20,6 +20,7 @@ class TransferPacer:
     def __init__(self) -> None:
         self._is_network_idle, self._lock = threading.Event(), threading.Lock()
         self._budget_bytes = BYTES_PER_TURN
+        self.urgent_shards: frozenset[int] = frozenset()  # of a cold start; they are not paced
 
     def notify_idle_network(self) -> None:
         self._is_network_idle.set()
