@@ -96,6 +96,11 @@ def test_many_uncached_pages_wait_for_their_shards_while_those_arrive(
         if do_shards_arrive:
             may_download.set()
         assert_step_records(window.result(50), stored, 1)
+        if not do_shards_arrive:  # the next generation does not wait again
+            monkeypatch.setattr(page_exchange, "_DOWNLOAD_POLL_INTERVAL_S", 600)
+            prefetcher.begin_generation(peers)
+            window = start_daemon_call(lambda: prefetcher.wait_for_slice(9, 512, range(64)), "step")
+            assert_step_records(window.result(50), stored, 9)
     finally:
         may_download.set()
         peers.cancellation.cancel()

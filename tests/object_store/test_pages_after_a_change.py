@@ -1,5 +1,7 @@
 """What the first steps of a generation fetch, after a change has shifted the slices."""
 
+import gc
+import threading
 import time
 from contextlib import ExitStack
 from unittest.mock import Mock
@@ -129,3 +131,19 @@ def test_pages_of_a_lost_machine_come_from_the_store_after_one_search(
     for step in range(100, 110):
         machines.read_slice(step, range(1000, 1256))
     assert len(calls) == 1
+
+
+def test_threads_of_earlier_generations_end(machines):
+    def list_threads():
+        return {t for t in threading.enumerate() if t.name.startswith(("pages_", "windows_"))}
+
+    other_threads = list_threads()
+    gc.disable()
+    try:
+        for step in range(100, 110):
+            machines.begin_generation(2, LONG_DELAY_S)
+            machines.read_slice(step, range(300 * step % 3000, 300 * step % 3000 + 256))
+        machines.begin_generation(2, LONG_DELAY_S)
+        wait_until(lambda: not list_threads() - other_threads)
+    finally:
+        gc.enable()

@@ -172,14 +172,16 @@ class PageExchange:
 
     def _wait_for_downloads(self, page_numbers: Int64Array) -> None:
         """At a cold start, wait while many of the pages are uncached and shards still arrive."""
-        shards, deadline_s = page_numbers // self.cache.shard_page_count, math.inf
-        uncached_share = math.inf
+        shards, access = page_numbers // self.cache.shard_page_count, self.access
         while (share := float(self._is_uncached.mean())) > MAX_LAZY_UNCACHED_SHARE:
-            if share < uncached_share:
-                uncached_share, deadline_s = share, time.monotonic() + _DOWNLOAD_PROGRESS_TIMEOUT_S
+            if share < access.lowest_uncached_share:
+                access.lowest_uncached_share, access.progressed_at_s = share, time.monotonic()
             count = self.cache.dataset.count_requests(page_numbers[self._is_uncached[shards]])
             is_cheap = count * len(self.peers.members) <= _MAX_COLD_REQUEST_COUNT
-            if is_cheap or time.monotonic() >= deadline_s:
+            if (
+                is_cheap
+                or time.monotonic() >= access.progressed_at_s + _DOWNLOAD_PROGRESS_TIMEOUT_S
+            ):
                 return
             self.peers.cancellation.raise_if_cancelled()
             time.sleep(_DOWNLOAD_POLL_INTERVAL_S)

@@ -63,6 +63,8 @@ class _Generation:
         client.retain_peers(self._addresses)
         # For two prefetches and a step that waits. Starting a thread would block the step.
         self.fetch_threads = ThreadPoolExecutor(3, "windows")
+        # Those of an earlier generation may wait for a lost peer.
+        self._request_threads = ThreadPoolExecutor(_REQUEST_THREAD_COUNT, "pages")
         self.store_error: str | None = None  # with which the last attempt to fetch failed
         self.store_problem: str | None = None
         self.diagnosed_at_s = 0.0
@@ -72,6 +74,11 @@ class _Generation:
         if peers.fills_cache:
             # An error here is reported by the first read of the shard.
             start_daemon_call(lambda: self._refill_cache(refill_delay_s, pacer), "shards")
+
+    def close(self) -> None:
+        """End the idle threads. A reference cycle would keep them until a full collection."""
+        self.fetch_threads.shutdown(wait=False)
+        self._request_threads.shutdown(wait=False)
 
     def retry_until_available(self, call: Callable[[], Result]) -> Result:
         while True:
@@ -94,9 +101,7 @@ class _Generation:
 
     def _create_exchange(self) -> PageExchange:
         cache = self._access.open_cache(self._client, self._addresses[:MAX_WITNESS_COUNT])
-        # Its threads end when it is collected. Those of an earlier one may wait for a lost peer.
-        executor = ThreadPoolExecutor(_REQUEST_THREAD_COUNT, "pages")
-        return PageExchange(self._access, cache, self.peers, self._client, executor)
+        return PageExchange(self._access, cache, self.peers, self._client, self._request_threads)
 
     def _refill_cache(self, delay_s: float, pacer: TransferPacer) -> None:
         time.sleep(delay_s)
@@ -199,8 +204,10 @@ class PagePrefetcher:
         if (now_s := time.monotonic()) >= self._refill_due_at_s:
             self._refill_due_at_s = now_s + refill_delay_s
         delay_s = min(refill_delay_s, self._refill_due_at_s - now_s)
-        client = self._get_client(peers.tls)
+        client, previous = self._get_client(peers.tls), self._generation
         self._generation = _Generation(peers, self._access, client, delay_s, self._pacer)
+        if previous:
+            previous.close()
         for stream in self._streams.values():
             stream.detach_prefetch()
 

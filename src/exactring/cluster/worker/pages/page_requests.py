@@ -27,6 +27,7 @@ _TIMEOUT_S = 15.0
 _LOAD_TIMEOUT_S = 60.0  # the peer may first have to download a shard
 _IDLE_TIMEOUT_S = 120.0
 _SILENT_PEER_DELAY_S = 60.0  # for which a peer is not asked after a timeout
+_MAX_IDLE_CONNECTION_COUNT = 2  # for each peer: a step's request may meet a prefetch or a copy
 _MAX_FILE_BYTES = 256 << 20
 
 
@@ -81,7 +82,7 @@ class PageClient:
 
     def __init__(self, tls: TlsContexts | None) -> None:
         self._tls, self._lock = tls, threading.Lock()
-        self._idle_connections: dict[Address, Connection] = {}
+        self._idle_connections: dict[Address, list[Connection]] = {}
         self._silent_until_s: dict[Address, float] = {}
 
     def retain_peers(self, addresses: Collection[Address]) -> None:
@@ -89,7 +90,8 @@ class PageClient:
         with self._lock:
             self._silent_until_s.clear()
             for address in self._idle_connections.keys() - set(addresses):
-                self._idle_connections.pop(address).close()
+                for connection in self._idle_connections.pop(address):
+                    connection.close()
 
     def request_pages(
         self, address: Address, cache: ShardCache, page_numbers: Int64Array, loads_shards: bool
@@ -121,22 +123,25 @@ class PageClient:
         timeout_s: float,
     ) -> list[memoryview]:
         def exchange_frames(connection: Connection) -> list[memoryview]:
-            kept = None
+            is_kept = False
             try:
                 connection.socket.settimeout(timeout_s)
                 send_request(connection, request)
                 frames = [connection.receive_frame(size) for size in max_frame_sizes]
                 with self._lock:
-                    kept = self._idle_connections.setdefault(address, connection)
+                    connections = self._idle_connections.setdefault(address, [])
+                    if is_kept := len(connections) < _MAX_IDLE_CONNECTION_COUNT:
+                        connections.append(connection)
                 return frames
             finally:
-                if kept is not connection:
+                if not is_kept:
                     connection.close()
 
         if time.monotonic() < self._silent_until_s.get(address, 0.0):
             raise TimeoutError("it did not answer the previous request")
         with self._lock:
-            idle_connection = self._idle_connections.pop(address, None)
+            connections = self._idle_connections.get(address)
+            idle_connection = connections.pop() if connections else None
         try:
             if idle_connection:
                 with suppress(ConnectionError, ssl.SSLError):  # the peer has closed it meanwhile

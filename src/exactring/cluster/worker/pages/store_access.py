@@ -1,5 +1,6 @@
 """Whether a worker reaches the object store, and if not, whether the fault is its own."""
 
+import math
 import tempfile
 import threading
 import time
@@ -38,6 +39,8 @@ class StoreAccess:
         self._open_lock, self._probe_lock = threading.Lock(), threading.Lock()
         self._probe_error: ExactringError | None = None
         self._probe_due_at_s = 0.0
+        # Of all generations, so that caches that are too small delay only the first one.
+        self.lowest_uncached_share, self.progressed_at_s = math.inf, 0.0
 
     def check_store(self) -> None:
         """Raise StoreUnavailableError, or InputError for a missing or cut dataset.
