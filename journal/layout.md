@@ -33,7 +33,7 @@ Each was added on a scratch branch from the architecture page, and then removed.
 | Arrow IPC files as input | A new file of 10 lines, and one entry of `READERS` | The dataset hash of the same table in Parquet; `rebuild` worked |
 | The squared error of the sigmoid as objective | A new file, and 1 to 5 lines in each of five others | It trained, exported, and replayed on another worker count |
 
-The objective was not tried as the page first described it, which took 15 files in four packages. Reading those showed that the loss was written three times, in a kernel, in the metrics and in the
+The objective was not tried as the page first described it, which named 16 places in five packages. Reading those showed that the loss was written three times, in a kernel, in the metrics and in the
 trials of `init`, and that its bounds and initial bias were elsewhere again. They are now one module, whose plain functions serve NumPy directly and Numba through `inline_kernel`.
 The five remaining edits select the objective. A registry would remove three of them, but it would have one entry, and put a branch or another table into the output kernel. Not built.
 
