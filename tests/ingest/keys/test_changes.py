@@ -205,6 +205,18 @@ def test_key_truncated_to_the_length_of_a_sentinel_is_refused(preparer):
         )
 
 
+@pytest.mark.parametrize("pattern", ["{}", "LN{}"])
+def test_first_week_after_an_upgrade_accepts_a_counter_in_several_files(preparer, pattern):
+    keys = format_keys(pattern, 1, 2000)
+    prepare_week(preparer, [keys], keys[EXCLUDED_INDEX], dialect=Dialect(reader_version=4))
+    bundle = write_bundle_preprocessing(preparer.output)
+    excluded = prepare_week(preparer, [keys[:900], keys[900:]], preprocessing=bundle)
+    assert excluded == [EXCLUDED_INDEX]
+    for changed in map("{}5".format, keys[:900]), map("X{}".format, keys[900:]):
+        with pytest.raises(InputError, match=REFUSAL):
+            prepare_week(preparer, [keys[:900], [*changed]], preprocessing=bundle)
+
+
 @pytest.mark.parametrize("reader_version", [3, 4])
 @pytest.mark.parametrize("keys", [NUMBERS, format_keys("{}", 1, 601), LOANS, UUIDS])
 def test_first_week_after_an_upgrade_accepts_deleted_rows(preparer, reader_version, keys):

@@ -46,6 +46,8 @@ class LayoutComparison:
         level = _select_level(profile, bool(counters))
         self.is_applicable, self.has_lengths = level is not None, level in (0, 1)
         self._level, self._counters = level, counters if level == 0 else {}
+        # The scan knows no affix if profile comes from this input, as after an upgrade.
+        self._has_only_known_affixes = {*total.affixes} <= {*profile.affixes}
         self._earlier = dict(profile.layouts[level or 0])
         layouts = total.layouts[level or 0]
         self._is_complete = len(layouts) <= MAX_LAYOUT_COUNT
@@ -95,7 +97,8 @@ class LayoutComparison:
         ]
 
     def _find_counter(self, item: LayoutEvidence) -> CounterComparison | None:
-        return self._counters.get(decode_shape(item.shape)[0]) if item.has_known_affix else None
+        has_known_affix = item.has_known_affix or self._has_only_known_affixes
+        return self._counters.get(decode_shape(item.shape)[0]) if has_known_affix else None
 
     def _is_known_group(self, item: LayoutEvidence, missed_row_count: int) -> bool:
         """Return whether the keys are variants of earlier ones, or belong to an earlier counter."""
