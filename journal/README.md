@@ -62,7 +62,7 @@ The [manual](../README.md#manual) describes the present. [`bugs/`](bugs/) has th
 - [machine-record](machine-record.md): One mirrored record instead of a data directory's loose files.
 - [blob-store](blob-store.md): One store for files that are named by their hash.
 - [zones](zones.md): Disjoint groups of holders across zones.
-- [leader-failover](leader-failover.md): A refused port ends the lease, and a new leader does not wait for lost workers.
+- [leader-failover](leader-failover.md): A refused port, or silence while the steps wait, ends the lease, and a new leader does not wait for lost workers.
 - [preemptible](preemptible.md): Stable machines keep the votes and one complete save.
 - [cluster-validation](cluster-validation.md): Validation steps are archives, so a result needs no consensus.
 - [repeatable-commands](repeatable-commands.md): What each command does beside its own output, and after a kill.

@@ -15,7 +15,6 @@ The loss of the leader alone stops nothing, because its successor adopts the gen
 
 Followers request `/healthz` every 0.1 s on one connection. The takeover is the existing preemption, a compare-and-swap on the lease of that term.
 Safety never rested on the lease's duration, but on epochs, and every write to the store checks the lease.
-A leader whose host is silent, as after a power loss, still costs the lease's 4 s.
 
 ## The first generation
 
@@ -39,5 +38,27 @@ These runs had the first attempt, whose path in this scenario is the same.
 
 Of the remainder, detection takes 0.06 s, the reconnections 0.15 s, the wait of T/10 0.5 s, and the first step 0.15 s.
 
-The final code stopped for 0.92 and 0.90 s in one run of 60 s, a share of 0.956. A paused leader and worker cost 5.8 s, and a single coordinator that restarts after 1 s cost 3.7 s.
-A faster takeover from a silent leader was not tried. It would depose an overloaded one, and the workers would also have to leave a silent connection sooner.
+The final code stopped for 0.92 and 0.90 s in one run of 60 s, a share of 0.956.
+
+## A silent leader
+
+After a power loss nothing is refused, so the lease took 4 s, and the workers kept their silent connections for 5 s. Silence alone must not depose a leader, since a busy one is silent too.
+But a silent leader costs nothing while the steps go on. So a follower takes over early only with three signs:
+
+- A worker whose steps have stopped, and that has missed a heartbeat, asks it. The worker keeps its connection, and does not dial the silent leader, which would take 2 s.
+- Its probe has had no answer for 1 s. That time is counted in intervals, or a stall of the whole host would depose a healthy leader.
+- The lease has not been renewed for 1 s.
+
+A stalled worker also sends a heartbeat as soon as it connects, so that the successor does not wait to adopt its generation. From about 550 workers on, the leader's heartbeats are so far apart that the lease ends first.
+
+| SIGSTOP of the leader and a worker; alternating runs on eight cores of a busy host | Stop, s |
+|---|---|
+| Before | 5.97, 5.90, 5.91 |
+| After | 2.24, 2.28; the third run did not start, because a port was taken |
+
+An earlier run of the first version gave 2.29, 2.58 and 2.31 s. Detection takes 1.2 s, and the wait for the other workers 0.7 s.
+
+## A single coordinator
+
+A restart after 1 s costs 3.7 s, and 4.4 to 4.9 s on a busy host without cached bytecode. There, 2.4 to 2.8 s are the start of the interpreter, 0.5 s the wait of T/10, and 0.4 s the first step.
+About a third of the imports is Numba, which only the checks of bundles need. Importing it later would block the event loop instead, and was not done. A standby coordinator avoids all of this.

@@ -75,9 +75,47 @@ The leader's processor time during a stop, in the simulator (`python -m tests.si
 | 1,000 | 118, 78 ms | 48, 73 ms |
 | 10,000 | 1,313, 782 ms | 1,230, 797 ms |
 
+## With a dataset in an object store
+
+All figures above had synthetic records. With a real dataset, the pages of the shifted slices were most of a change. A trace showed four causes:
+
+| Cause | Change |
+|---|---|
+| A miss fetched one step, and the next step then waited while a whole window of up to 64 steps was widened | A miss starts again with a window of three steps, since a step ends only once two more are read |
+| With forward sampling, reading waited for the pilot's weights | The pages are requested beside the set-up |
+| Pages that a joiner lacked made every worker ask every machine for its shards | The previous owner is asked first |
+| The new second copies of shards were made at once | They wait |
+
+Four machines of two threads on eight reserved cores of a busy host, 36M parameters, batch 16,384, TLS, steps of 0.20 to 0.32 s; three alternating runs with two crashes each. The four changes were not timed alone.
+
+| From the generation's end to the end of the next first step, s | Before | After |
+|---|---|---|
+| Crash | 3.06, 3.11, 2.20, 3.24, 1.85, 2.66 | 0.96, 1.58, 0.70, 1.00, 0.71, 1.18 |
+| Join | 1.85, 1.33, 1.58, 1.93, 1.66, 1.58 | 1.06, 1.39, 1.16, 1.07, 1.14, 0.99 |
+
+## On 64 real machines
+
+The weekly job at batch 2,097,152, from an object store, with a crash every 30 s, before those changes. The event `training_resumed` has the phases.
+A crash stopped training for 6 to 11 s, and a join for 4 to 5 s. Rank 0 waited 1.5 to 6.5 s for pages, and the first step took 2 to 4.5 s, mostly for the next steps' pages. The executor and the links took 0.2 to 0.6 s after a crash.
+
+The check took 0.6 to 2.5 s, but it is a barrier, and so shows the slowest worker. In a joiner's trace, it was 0.37 s for the last changes of its chunks, then three collectives of 56, 51 and 356 ms. The last one moves 10 MB of compute weights.
+
+A restarted machine connected after 10 to 14 s. By then, its replicas were being prefetched elsewhere, which was cancelled, and 11 to 29 machines were copying its checkpoints.
+Both now wait for 1 s for each 4 MB of a machine's share, and for at most 4T. That is 20 s for the weekly job, and changes nothing for small models. The price is two replicas instead of three for that long.
+A second loss or a new spare save ends the wait for the disks, so the bound on recomputation holds. The simulator shows that no copy is made; the gain in time was not measured.
+Its first version still made them: between a machine's `Hello` and its promise, it is neither lost nor listed.
+
+## The limit of the small model's targets
+
+A share of 0.96 leaves 200 ms in 5 s for a crash and a join. The two first steps take 2 x 97 ms by themselves, and a killed process keeps its sockets for 30 ms. So no set-up, however fast, reaches it with steps of 57 ms.
+Planned replacements have 250 ms, which would need a set-up of 28 ms instead of about 60. Moving the next step's forward pass out of the first step would raise both figures, and make nothing faster.
+
 ## Not tried
 
 - Loading and hashing a joiner's prefetched chunks before the switch.
 - Fetching the pages of the shifted slices before a switch, or choosing slices that shift less.
 - Keeping a preparation's copies when a loss interrupts it.
 - Keeping the holders in a new leader's first generation.
+- Holding a prepared join until the next failure. By calculation it gains 3 to 4% with a crash every 30 s on 64 machines, but leaves some chunks with two replicas nearly all the time.
+- Sending a joiner its compute weights beside its chunks, for at most 0.25 s.
+- A prepared join waits for a save, and so for up to T if a voter is silent.

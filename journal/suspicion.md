@@ -51,6 +51,8 @@ A tenth of the machines goes silent, in simulated seconds (`python -m tests.simu
 | 1,000 | 10.4 | 1.6 | 549, 170 ms |
 | 10,000 | 100 | 12.8 | 12.3, 3.8 s |
 
+With real processes, 16 machines shared two cores of a host with a load average of 77 to 97 for 90 s. Nobody was suspected.
+
 ## What went wrong
 
 The leader stops waiting for ledger entries from a worker that becomes a suspect. The same test also told it that no entries were missing. So a generation that needed the suspect started without them,
