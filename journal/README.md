@@ -47,6 +47,7 @@ The [manual](../README.md#manual) describes the present. [`bugs/`](bugs/) has th
 - [link-io](link-io.md): Which threads serve the sockets.
 - [summary-tree](summary-tree.md): The summary's round trip through a tree.
 - [overlapped-steps](overlapped-steps.md): The all-reduce runs during the next forward pass.
+- [checked-step](checked-step.md): The check during the collective, pairs, and what the step waits for on 64 machines.
 - [shared-weights](shared-weights.md): One copy of the dense weights for each machine; later removed.
 - [prompt-machines](prompt-machines.md): Samples only for machines with low latency; measured and removed.
 - [capacity-model](capacity-model.md): The estimates of `plan`.
@@ -106,6 +107,7 @@ The [manual](../README.md#manual) describes the present. [`bugs/`](bugs/) has th
 - [prepare-graph](prepare-graph.md): `prepare` as repeatable tasks.
 - [dataset-pages](dataset-pages.md): Each page carries its own hash path.
 - [dataset-format-4](dataset-format-4.md): Parts that tasks write alone, shorter hash paths, and a target matrix.
+- [bulk-pages](bulk-pages.md): Pages of large slices without margins, and shards that move late and slowly.
 - [object-store](object-store.md): Cached shards, and pages that machines exchange ahead of time.
 - [cold-caches](cold-caches.md): Direct page reads until the shards arrive, and bounds for blocks of keys.
 - [drift](drift.md): Which differences of new rows from training are refused.

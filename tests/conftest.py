@@ -1,3 +1,4 @@
+import os
 import shutil
 
 import pyarrow.parquet
@@ -8,6 +9,8 @@ from exactring.ingest.options import PrepareOptions
 from tests.support.bundles import train_and_export
 from tests.support.loan_runs import LOAN_JOB, build_loans
 from tests.support.tables import Preparer
+
+os.environ["AWS_EC2_METADATA_DISABLED"] = "true"  # also for a thread that outlives its test
 
 
 @pytest.fixture
