@@ -257,6 +257,20 @@ def test_a_later_dataset_inherits_the_targets_and_their_values(preparer):
         preparer.prepare_inputs(build_week(1), **inherited, fraction_labels=["ltv"])
 
 
+def test_a_later_dataset_may_declare_missing_values_of_its_targets(preparer):
+    text = "x,late,months,status\n1,1,3,default\n-99,0,15,current\n3,0,14,default\n2,1,9,current\n"
+    first = {"label": "late", "ignore": ["months", "status"], "missing_values": ["x=-99"]}
+    preparer.prepare_text(text, **first)
+    for missing_values in ["status=current"], ["status=current"], ["x=-99", "Status=current"], []:
+        options = HAZARDS | {"preprocessing": preparer.output, "missing_values": missing_values}
+        result = preparer.prepare_text(text, **options)
+        assert result.event_counts == {"": 2, "default": 2}
+        assert result.manifest.preprocessing.rules.missing_values == ("status=current", "x=-99")
+    for missing_values in ["x=3"], ["current"]:
+        with pytest.raises(InputError, match="was prepared with"):
+            preparer.prepare_text(text, **options | {"missing_values": missing_values})
+
+
 def test_the_command_prints_events_and_targets(tmp_path):
     pq.write_table(BOOK, path := tmp_path / "book.parquet")
     arguments = "prepare", path, "--output", tmp_path / "book.dataset", *TARGET_ARGUMENTS

@@ -14,7 +14,7 @@ from exactring.ingest.fit.labels import LabelValues
 from exactring.ingest.fit.vocabularies.stored import StoredVocabularies
 from exactring.ingest.keys.plan import CarriedExclusions
 from exactring.ingest.options import PrepareOptions, normalize_name
-from exactring.ingest.parent_files import ParentFiles
+from exactring.ingest.parent_files import ParentFiles, is_target_missing_value
 from exactring.ingest.value_rules import build_value_rules
 
 
@@ -35,8 +35,11 @@ class ParentPackage:
         options = self.files.adopt_columns(options, given, date_rules)
         has_same_weight = normalize_name(options.weight or "") == stored.weight
         scaled = stored.rules if has_same_weight and options.weight_scale is None else given
+        added = {x for x in given.missing_values if is_target_missing_value(x, options)}
+        missing_values = stored.rules.missing_values
         return options, replace(
             copy_date_rules(date_rules, stored.rules),
+            missing_values=tuple(sorted({*missing_values, *added})) if added else missing_values,
             weight_scale=scaled.weight_scale,
             canonical_form=given.canonical_form,
         )

@@ -44,6 +44,12 @@ _VOCABULARY_DEFAULTS = {
 }
 
 
+def is_target_missing_value(rule: str, options: PrepareOptions) -> bool:
+    """Return whether rule, of ValueRules.missing_values, names a column of the target matrix."""
+    names = map(normalize_name, options.get_target_kinds())
+    return options.has_target_matrix and rule.rpartition("=")[0] in names
+
+
 class ParentFiles:
     """directory is a dataset, a bundle or a bundle's preprocessing, of any format."""
 
@@ -75,10 +81,18 @@ class ParentFiles:
         rules are those of options, and date_rules has the stored spellings of dates.
         """
         stored = self.preprocessing
-        # A later dataset may have another --weight-scale.
+        # A later dataset may have another --weight-scale, and further missing values of targets.
         expected = copy_date_rules(date_rules, stored.rules)
-        expected = msgspec.structs.replace(expected, weight_scale=msgspec.UNSET)
-        actual = msgspec.structs.replace(rules, weight_scale=msgspec.UNSET)
+        expected, actual = (
+            msgspec.structs.replace(
+                item,
+                weight_scale=msgspec.UNSET,
+                missing_values=tuple(
+                    x for x in item.missing_values if not is_target_missing_value(x, options)
+                ),
+            )
+            for item in (expected, rules)
+        )
         if get_text_rules(actual) not in (ValueRules(), get_text_rules(expected)):
             raise InputError(f"{self.directory} was prepared with {expected}, not {actual}")
         numeric = {column.name for column in stored.numeric_columns}
