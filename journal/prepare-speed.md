@@ -54,6 +54,9 @@ So a large input now runs in child processes. One run each of 8.4 million rows, 
 Each process first spent 3.6 s on imports there, hence the threshold of 134 million cells; they now skip SciPy and pandas, as the command does. The cost is memory: about 0.9 GB for each process, instead of 2.3 GB in all.
 `multiprocessing` would fork a process with threads, or import the caller's script. A local Dask cluster would need the extra, and keeps no parsed rows. So the pool is 150 lines of our own.
 
+At 10.5 million rows the peers are still ahead in two of three pairs, by 12% and 36%; on threads, at 16 million rows, they had been ahead in all three, by 35 to 42%. At 1 million rows the imports decide.
+Those runs had a busier host than the earlier ones, in which d4ffc713 took 77 to 96 s for 16 million rows, so only the ratios within a series count. In that series, threads took 10 to 20 s for the CSV file and d4ffc713 45 to 67.
+
 ## Not tried
 
 Parquet's own dictionaries would spare finding the distinct cells.
