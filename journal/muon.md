@@ -80,6 +80,12 @@ Muon on layers of 2,048, 2,048, 2,048 and 512, seed 1. The shares are those of t
 The hidden rate causes the saturation, and halving it cost nothing. The wide model does not overpredict the lowest decile at a decay of 0.125, so that stayed the default. The last row is the next
 one to try at full scale. It did not become the default because at full scale higher rates [had helped before](large-batch.md#the-real-job).
 
+## Full size
+
+The bold settings ran once at full size, on the final seed, with no earlier look at it: 1,250 steps of 2,097,152 took 91 minutes on eight cores of one host, unchecked. The held-out log loss was 0.107330,
+which is 0.003% above the reference and 0.059% below version 2's large batch, in half its steps. At least 99.9% of each layer's units were active, and none saturated. The lowest decile came to 1.03,
+so the overprediction of narrow models did not appear. The last row above remains untried at this size.
+
 ## What did not run
 
 - `benchmarks.float_weekly` was to choose the rates at full size, but no GPU was available. Its CUDA path has never run.
