@@ -3,7 +3,10 @@
 import os
 import re
 import shutil
+import signal
 import subprocess
+import tempfile
+from contextlib import suppress
 from pathlib import Path
 
 GUIDE_DIRECTORY = Path(__file__).parents[2] / "docs/guides"
@@ -13,14 +16,22 @@ def run_guide(name, working_directory, bin_directory):
     """Run the guide with the programs in bin_directory."""
     listings = re.findall(r"```sh\n(.*?)```", (GUIDE_DIRECTORY / name).read_text(), re.S)
     environment = {"PATH": f"{bin_directory}{os.pathsep}{os.environ['PATH']}", "PYTHONPATH": ""}
-    result = subprocess.run(
-        ["bash", "-euxc", "".join(listings)],
-        cwd=working_directory,
-        env=os.environ | environment,
-        capture_output=True,
-        text=True,
-    )
-    assert result.returncode == 0, result.stderr
+    with tempfile.TemporaryFile("w+") as log:  # a pipe would wait for the background jobs
+        process = subprocess.Popen(
+            ["bash", "-euxc", "".join(listings)],
+            cwd=working_directory,
+            env=os.environ | environment,
+            stdout=subprocess.DEVNULL,
+            stderr=log,
+            process_group=0,
+        )
+        try:
+            exit_code = process.wait()
+        finally:
+            with suppress(ProcessLookupError):
+                os.killpg(process.pid, signal.SIGKILL)
+        log.seek(0)
+        assert exit_code == 0, log.read()
 
 
 def run_both_guides(directory, bin_directory):
