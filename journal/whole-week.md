@@ -49,3 +49,8 @@ the job of `init` (671 steps of 25,344), 3 million held-out loans, one run each.
 | The label | 0.126732 | -0.023% | +0.144% |
 
 Those batches have only 99 blocks of 256. The rule now keeps 8,192 blocks in a batch, twice as many as the reference job has, which gives the weekly job blocks of 256. Its effect on a sorted table of full size was not measured.
+
+## Questions for the second run, written before it
+
+The page path, the repair delay, the block size and the tails of `prepare` have changed. One host could only count their processor time and requests. Do the steps now wait for pages, and
+what do questions 1, 3 and 4 give? The run ends early if its steps take over 0.9 s with the faults, and the audit's machines start only after that is known.
