@@ -3,8 +3,8 @@
 python -m benchmarks.fixed_steps dense:4096:150 weekly:65536:40 --checkout ../older
 
 A case is WORKLOAD:BATCH:STEPS. Goodput counts from the end of the first step to the last save. The
-mean and median step leave out the first third of the steps. A step overlaps the next one, so the
-goodput and the mean of a case with fewer than 20 steps are too favorable.
+mean, median and 99th percentile leave out the first third of the steps. A step overlaps the next
+one, so the goodput and the mean of a case with fewer than 20 steps are too favorable.
 """
 
 import argparse
@@ -14,9 +14,12 @@ import shlex
 import statistics
 import subprocess
 import tempfile
+import time
 from collections import Counter
 from pathlib import Path
 from typing import NamedTuple
+
+import numpy as np
 
 from benchmarks.observation import EXACTRING, create_credentials
 from benchmarks.workloads import (
@@ -31,14 +34,16 @@ class RunTiming(NamedTuple):
     samples_per_second: float
     mean_step_s: float
     median_step_s: float
+    p99_step_s: float
+    first_step_unix_s: float
     event_counts: Counter[str]
     chain_hash: str
 
     def format_columns(self) -> str:
         return (
             f"{self.samples_per_second:.0f} samples/s, step mean {self.mean_step_s * 1e3:.2f}"
-            f" median {self.median_step_s * 1e3:.2f} ms, {self.event_counts['saved']} saves,"
-            f" {self.chain_hash[:8]}"
+            f" median {self.median_step_s * 1e3:.2f} p99 {self.p99_step_s * 1e3:.2f} ms,"
+            f" {self.event_counts['saved']} saves, {self.chain_hash[:8]}"
         )
 
 
@@ -53,6 +58,8 @@ def summarize_run(run_directory: Path, batch_size: int, status_json: str | bytes
         samples_per_second=(saves[-1]["step"] - 1) * batch_size / (saves[-1]["time"] - start_s),
         mean_step_s=statistics.mean(durations_s),
         median_step_s=statistics.median(durations_s),
+        p99_step_s=float(np.percentile(durations_s, 99)),
+        first_step_unix_s=start_s,
         event_counts=Counter(event["event"] for event in events),
         chain_hash=json.loads(status_json)["chain_hash"],
     )
@@ -100,8 +107,11 @@ def main() -> None:
     for workload, batch_size, step_count in options.cases:
         settings = get_job_settings(options)
         job_path = write_job_file(workload, options.directory, batch_size, **settings)
+        create_credentials(options.directory)  # not part of the time to the first step
+        start_unix_s = time.time()
         timing = time_training(job_path, batch_size, step_count, train_options, environment)
-        print(f"{workload} {batch_size}: {timing.format_columns()}", flush=True)
+        first_step = f"first step after {timing.first_step_unix_s - start_unix_s:.1f} s"
+        print(f"{workload} {batch_size}: {timing.format_columns()}, {first_step}", flush=True)
 
 
 if __name__ == "__main__":
