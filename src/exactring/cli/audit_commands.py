@@ -29,6 +29,7 @@ from exactring.cli.data_commands import (
 from exactring.cli.metric_tables import print_metrics
 from exactring.cli.output import print_json, print_result
 from exactring.errors import ExactringError, MismatchError
+from exactring.system.imports import shorten_imports
 
 if TYPE_CHECKING:
     from exactring.replay.result import ReplayResult
@@ -63,7 +64,8 @@ def run_export(
     as_json: options.JsonOption = False,
 ) -> None:
     """Write the audit bundle of the saved step, also while training goes on."""
-    from exactring.audit.export import export_bundle
+    with shorten_imports():
+        from exactring.audit.export import export_bundle
 
     verification = export_bundle(
         run, output_directory, credentials, signing_key_path, options.parse_step(step)
@@ -85,8 +87,9 @@ def run_verify(
     as_json: options.JsonOption = False,
 ) -> None:
     """Check a bundle's hash chain and every file offline. It recomputes no step."""
-    from exactring.audit.verify import UNCOVERED_CONTENT_NOTE, normalize_hashes, verify_bundle
-    from exactring.saved_state.signatures import describe_signer, load_fingerprints
+    with shorten_imports():
+        from exactring.audit.verify import UNCOVERED_CONTENT_NOTE, normalize_hashes, verify_bundle
+        from exactring.saved_state.signatures import describe_signer, load_fingerprints
 
     signers = load_fingerprints(public_key_paths or ())
     hashes = normalize_hashes(expected_hashes)

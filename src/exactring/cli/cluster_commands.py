@@ -26,6 +26,7 @@ from exactring.cluster.settings import (
     choose_recompute_fraction,
 )
 from exactring.errors import ExactringError, InputError
+from exactring.system.imports import shorten_imports
 from exactring.system.resources import choose_worker_threads
 
 JobOrBundleArgument = Annotated[
@@ -158,20 +159,21 @@ def run_coordinator(
     as_json: options.JsonOption = False,
 ) -> None:
     """Run one coordinator of a real cluster. Given a bundle, it replays it."""
-    from exactring.audit.final_export import find_exported_status
-    from exactring.audit.run_settings import load_run_settings
-    from exactring.cluster.coordinator import server
-    from exactring.cluster.coordinator.finished_server import announce_finished_job
-    from exactring.cluster.logs import configure_logging
-    from exactring.object_store.transient_errors import reclassify_disk_faults
-    from exactring.replay.intervals.server import run_interval_coordinator
-    from exactring.replay.parallel_intervals import plan_cluster_intervals
-    from exactring.replay.result import conclude_replay
-    from exactring.saved_state.bundle import is_bundle
-    from exactring.saved_state.outputs import find_written_bundle
-    from exactring.saved_state.signatures import encode_signing_key, load_signing_key
-    from exactring.storage.backups.shards import is_backup
-    from exactring.storage.directories.run_directory import INTERVALS_FILE
+    with shorten_imports():
+        from exactring.audit.final_export import find_exported_status
+        from exactring.audit.run_settings import load_run_settings
+        from exactring.cluster.coordinator import server
+        from exactring.cluster.coordinator.finished_server import announce_finished_job
+        from exactring.cluster.logs import configure_logging
+        from exactring.object_store.transient_errors import reclassify_disk_faults
+        from exactring.replay.intervals.server import run_interval_coordinator
+        from exactring.replay.parallel_intervals import plan_cluster_intervals
+        from exactring.replay.result import conclude_replay
+        from exactring.saved_state.bundle import is_bundle
+        from exactring.saved_state.outputs import find_written_bundle
+        from exactring.saved_state.signatures import encode_signing_key, load_signing_key
+        from exactring.storage.backups.shards import is_backup
+        from exactring.storage.directories.run_directory import INTERVALS_FILE
 
     configure_logging("coordinator")
     host, port = parse_listen_address(listen)

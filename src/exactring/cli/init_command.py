@@ -2,12 +2,16 @@
 
 import sys
 from pathlib import Path
-from typing import Annotated
+from typing import TYPE_CHECKING, Annotated
 
 from typer import Argument, Option
 
 from exactring.cli import options
 from exactring.cli.output import print_result
+from exactring.system.imports import shorten_imports
+
+if TYPE_CHECKING:
+    from exactring.tuning.trials import Score
 
 
 def run_init(
@@ -48,15 +52,16 @@ def run_init(
     """Write a job file with every setting, chosen for the dataset."""
     settings = target_worker_count or 1, increasing or (), decreasing or (), monotonic_targets or ()
     if warm_start is not None:
-        from exactring.tuning.next_job import write_next_job_file
+        with shorten_imports():
+            from exactring.tuning.next_job import write_next_job_file
 
         result = write_next_job_file(dataset, warm_start, output_path, trial_count, *settings)
         print_result(result, as_json)
         return
-    from exactring.tuning.job_writer import write_job_file
-    from exactring.tuning.trials import Score
+    with shorten_imports():
+        from exactring.tuning.job_writer import write_job_file
 
-    def report_trial(number: int, score: Score) -> None:
+    def report_trial(number: int, score: "Score") -> None:
         print(
             f"trial {number}: log loss {score.log_loss:.5f}, AUC {score.auc:.4f}", file=sys.stderr
         )

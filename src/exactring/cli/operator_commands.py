@@ -120,7 +120,8 @@ def run_compile() -> None:
     """Compile all kernels now, instead of at their first use."""
     from exactring.cluster.launch.kernel_cache import WORKER_MODULE, fill_kernel_cache
 
-    if not fill_kernel_cache([WORKER_MODULE, "exactring.api"], trusts_markers=False):
+    module_names = [WORKER_MODULE, "exactring.api", "exactring.tuning.search"]
+    if not fill_kernel_cache(module_names, trusts_markers=False):
         raise ExactringError(
             "the cache is incomplete: it is full or read-only, or a compiler failed"
         )

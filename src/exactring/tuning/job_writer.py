@@ -6,6 +6,7 @@ import os
 from collections.abc import Callable, Sequence
 from decimal import Decimal
 from pathlib import Path
+from typing import TYPE_CHECKING
 
 import msgspec
 import numpy as np
@@ -29,9 +30,17 @@ from exactring.numerics.sampling.excluded_records import collect_excluded_record
 from exactring.object_store import S3Path
 from exactring.saved_state.outputs import check_own_file, write_output_file
 from exactring.tuning.large_batch import choose_batch_factor, scale_job
-from exactring.tuning.search import MAX_UNSELECTED_COLUMN_COUNT, LocalSearch
-from exactring.tuning.settings import LARGE_RECORD_COUNT, Settings, build_job, choose_settings
-from exactring.tuning.trials import FOLD_COUNT, CrossValidation, Score
+from exactring.tuning.settings import (
+    FOLD_COUNT,
+    LARGE_RECORD_COUNT,
+    MAX_UNSELECTED_COLUMN_COUNT,
+    Settings,
+    build_job,
+    choose_settings,
+)
+
+if TYPE_CHECKING:
+    from exactring.tuning.trials import CrossValidation, Score
 
 DEFAULT_TRIAL_COUNT = 20
 WIDE_TRIAL_COUNT = 30  # with the trials that select columns
@@ -58,7 +67,7 @@ def write_job_file(
     dataset: Path,
     output_path: Path,
     trial_count: int | None = None,
-    report_trial: Callable[[int, Score], None] | None = None,
+    report_trial: Callable[[int, "Score"], None] | None = None,
     target_worker_count: int = 1,
     increasing: Sequence[str] = (),
     decreasing: Sequence[str] = (),
@@ -76,16 +85,20 @@ def write_job_file(
     settings = choose_settings(data)._replace(
         monotonic=constraints, monotonic_targets=normalize_targets(monotonic_targets)
     )
-    job, scores = build_job(settings, data), dict[Settings, Score]()
+    job = build_job(settings, data)
+    scores: dict[Settings, Score] = {}
 
     choose_batch_factor(job, target_worker_count)  # refuses a bad count before the trials
 
-    def record_trial(tried: Settings, score: Score) -> None:
+    def record_trial(tried: Settings, score: "Score") -> None:
         scores[tried] = score
         if report_trial is not None:
             report_trial(len(scores), score)
 
     if trial_count := _choose_trial_count(job, trial_count):
+        from exactring.tuning.search import LocalSearch  # loads the kernels of training
+        from exactring.tuning.trials import CrossValidation
+
         validation = CrossValidation(data, _read_included_records(job, dataset))
         search = LocalSearch(validation, trial_count, record_trial)
         settings = search.find_settings(settings, data)
@@ -120,7 +133,7 @@ def _count_record_bytes(job: Job) -> int:
 
 
 def _confirm_settings(
-    best: Settings, scores: dict[Settings, Score], validation: CrossValidation, dataset: Path
+    best: Settings, scores: dict[Settings, "Score"], validation: "CrossValidation", dataset: Path
 ) -> tuple[Settings, Job]:
     """Return best and its job, or the next best trial if that job learns less than its folds."""
     data, names = (

@@ -6,13 +6,17 @@ from decimal import Decimal
 from fractions import Fraction
 
 from exactring.job.spec import DataSummary
-from exactring.tuning.settings import LARGE_RECORD_COUNT, Settings, choose_selection_settings
+from exactring.tuning.settings import (
+    LARGE_RECORD_COUNT,
+    MAX_UNSELECTED_COLUMN_COUNT,
+    Settings,
+    choose_selection_settings,
+)
 from exactring.tuning.trials import CrossValidation, Score
 
 Move = Callable[[Settings], Settings]
 ReportTrial = Callable[[Settings, Score], None]
 
-MAX_UNSELECTED_COLUMN_COUNT = 32  # a dataset with at most this many keeps all its columns
 
 _MIN_COLUMN_COUNT = 4
 _COST_PER_TRIAL = 200 * 10**9  # the mean that trials may cost; about 3 s of one core

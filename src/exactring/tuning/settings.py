@@ -26,6 +26,8 @@ from exactring.job.spec import Constraint, DataSummary, Job
 from exactring.tuning.upgrade import choose_sampling
 
 LARGE_RECORD_COUNT = 500_000
+MAX_UNSELECTED_COLUMN_COUNT = 32  # a dataset with at most this many keeps all its columns
+FOLD_COUNT = 5
 
 _FIRST_COLUMN_COUNT = 16
 _MAX_BATCH_SIZE = 65_536

@@ -34,9 +34,8 @@ from exactring.tuning.records import (
     summarize_records,
     view_targets,
 )
-from exactring.tuning.settings import Settings, build_job
+from exactring.tuning.settings import FOLD_COUNT, Settings, build_job
 
-FOLD_COUNT = 5
 _VALIDATION_MINORITY_COUNT = 1500  # records of the rarer class that make further folds needless
 _SMALLEST_RANKING_ERROR = 0.001  # lets the log loss decide if the classes are separable
 _STEP_OVERHEAD_PRODUCTS = 25_000_000  # what a step's fixed costs are worth
