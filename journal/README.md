@@ -31,6 +31,7 @@ The [manual](../README.md#manual) describes the present. [`bugs/`](bugs/) has th
 - [optimizer-kernel](optimizer-kernel.md): Two buffers for dense chunks, and an undo log for embedding rows.
 - [one-host-step](one-host-step.md): Why one worker's 16 threads were idle.
 - [one-host-speed](one-host-speed.md): The roofline on one host, and the distance to ten times the peer.
+- [one-host-targets](one-host-targets.md): Each run of the targets for one host, and what limits the missed ones.
 - [start-up](start-up.md): Import once, then fork.
 
 ## Communication

@@ -90,3 +90,21 @@ helpers' machine code would save 11%, but needs changes to Numba's internals and
 
 So small machines use a copy of a peer's cache. Fetching it automatically was rejected: the entries are pickles with
 machine code, and nothing from the network is unpickled or evaluated.
+
+## Unused imports
+
+`import exactring.api` had grown from 2.1-2.5 s to 3.0-3.4 s. `python -X importtime` showed no single cause: 101 kernels, 0.26 s for SciPy, which Numba imports if it is installed,
+0.31 s for pandas, which PyArrow imports likewise, and 0.37 s of garbage collection. `init` loaded 51 kernels, of which 41 serve only its trials, and a large dataset has none.
+
+The trials are now imported when they run. `init`, `export`, `verify` and `coordinator` hide the two packages and pause the collector during their imports, as `prepare` did already. The API cannot, since the process is the caller's.
+
+| Processor seconds, tiny job, alternating runs on two busy cores | Before | After | Changes |
+|---|---|---|---|
+| `init --trials 0` | 2.50, 2.64, 2.46 | 0.94, 0.99, 0.74 | Both |
+| `export` | 1.69, 1.94, 1.68 | 1.16, 1.02, 1.04 | Packages and collector |
+| `verify` | 1.86, 1.77, 1.74 | 0.95, 0.91, 0.79 | Packages and collector |
+| `coordinator`, until it refuses an option after its imports | 2.63, 2.67, 2.54 | 1.60, 1.46, 1.70 | Packages and collector |
+| `import exactring.api`; d4ffc713 took 3.36, 3.32, 3.14 | 3.94, 3.70, 3.10 | 3.03, 2.74, 2.51 | Trials |
+
+The API still loads 73 kernels, because it exports `Model` and `PrepareResult`, whose modules have the kernels of scoring and of `prepare`. Loading each kernel at its first call would remove that, but a worker's
+forks share the kernels that their parent has loaded, so it was not tried.

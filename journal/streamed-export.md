@@ -31,10 +31,11 @@ In a profile of loading 49M parameters, filling the vocabularies' hash table too
 
 ## Results
 
-[performance.md](../docs/reference/performance.md#scoring) has the times on a local disk: `export` gains 2.7x, but `verify` only 1.2x and loading 1.1x, against a target of 2x each.
+On a local disk and 8 cores of a busy host, `export` took 6.7, 5.3 and 5.8 s against 15.9 and 15.2, and `verify` 5.2, 4.2 and 3.7 s against 4.9 and 5.3: 2.7x and 1.2x. Loading gained 1.1x, against a target of 2x each.
+[one-host-targets](one-host-targets.md) has later runs on an idle host.
 The changes were timed together. The upload to a store was tested for its byte counts, but not timed.
 
-The guess that the double download and the serial checks explained all three was wrong for a local bundle. `verify` is near its floor: the imports, and one SHA-256 of the checkpoint.
+The guess that the double download and the serial checks explained all three was wrong for a local bundle. The floor of `verify` is the imports, and one SHA-256 of the checkpoint.
 A cold profile of loading had 3.7 s of imports, 2.4 s for reading and splitting the vocabularies, and 5.1 s for building their one hash table of 18 million keys on one thread; the weights' 3.0 s overlap those.
 
 ## Loading the vocabularies
@@ -49,4 +50,4 @@ so the thread that read a file also fills its part. The floor is the largest col
 | Importing `exactring.api` before that, against d4ffc713 | 2.1, 2.4, 2.5 s | 3.2, 3.4, 3.0 s |
 
 The weights now set the time, and their floor is the SHA-256 of the model file. Rounding them on three threads showed no gain, and was dropped.
-The imports have grown with the product, because the API loads the kernels of every command. Importing those on first use has not been tried.
+The imports have grown with the product, because the API loads the kernels of every command. [start-up](start-up.md#unused-imports) has the remedy.

@@ -1,7 +1,7 @@
 # Measurements of earlier releases and of replaced code
 
 These tables were in the manual. They left it because they were measured on a released commit, or before `prepare`, the dataset format and the machine lifecycle were replaced,
-and were not repeated. All training here had `--recompute-fraction 0`. [Performance](../docs/reference/performance.md) defines the workloads and the hosts; bold figures miss their target.
+and were not repeated. Unless stated, all training here had `--recompute-fraction 0`. [Performance](../docs/reference/performance.md) defines the workloads and the hosts; bold figures miss their target.
 The peer is PyTorch 2.13 DDP with bfloat16 autocast, fused AdamW and sparse embeddings; it saves nothing.
 
 ## One host, 16 cores
@@ -191,3 +191,89 @@ disks, 335 bit flips, a handover, and a total loss that was resumed from the bac
 No read of 79,823 broke a promise. Six of the seven disk audits passed; the other ignored a disk that the test had restored without syncing it.
 [fault-testing](fault-testing.md#bit-flips-and-an-object-store-on-64-real-machines) has the durations and the bugs found.
 A shorter repetition at commit e1cb33f, also on 64 machines, found no violation in 38,017 reads and four audits.
+
+## The serial recomputation on one host
+
+`benchmarks.fixed_steps` on 16 cores of an idle host without AVX-512 VNNI, at commit 3496a9b. Each figure is the median (range) of three runs.
+
+| Workload, batch | Workers | Steps | Samples/s | Without recomputation | Median step, ratio of each pair |
+|---|---|---|---|---|---|
+| dense, 100 | 1 | 150 | 1,190 (1,110-1,200) | 2,330 (2,060-2,370) | 1.89, 2.13, 1.95 |
+| dense, 4,096 | 1 | 30 | 9,380 (7,660-9,760) | 15,000 (13,300-16,700) | 1.84, 1.56, 1.76 |
+| dense, 65,536 | 1 | 12 | 16,200 (15,200-16,300) | 29,100 (24,900-31,500) | 1.49, 2.01, 1.90 |
+| 5M, 4,096 | 1 | 100 | 49,700 (47,900-50,300) | 79,300 (75,900-83,000) | 1.64, 1.60, 1.80 |
+| dense, 4,096 | 4 | 30 | 8,740 (8,600-10,000) | 14,400 (11,800-14,700) | 1.52, 1.45, 1.57 |
+| 5M, 4,096 | 4 | 100 | 38,500 (38,200-39,200) | 62,800 (61,100-63,100) | 1.56, 1.65, 1.65 |
+
+The last two columns are from alternating runs of a build whose default was `--recompute-fraction 0`. The chain hashes are equal. With recomputation, all six cases together take 1.6 times the processor time.
+
+## `prepare` before its present kernels
+
+This table has the whole command on the inputs of `benchmarks.prepare`, with 16 workers, three runs each. It predates [the present kernels](prepare-speed.md). The host had 32 cores and a load of 25 to 70, so an idle one is faster.
+
+| Input | Rows | Seconds | Median peak memory, MiB |
+|---|---|---|---|
+| CSV | 20,000 | 2.40, 2.89, 2.62 | 328 |
+| CSV | 1M | 4.32, 4.52, 4.61 | 1,067 |
+| 50 CSV files | 0.5M | 8.06, 7.31, 6.49 | 811 |
+| Parquet | 20,000 | 2.22, 3.03, 2.74 | 490 |
+| Parquet | 3M | 8.66, 6.14, 6.08 | 1,536 |
+| Parquet, that file four times | 12M | 11.52, 10.01, 10.04 | 2,048 |
+| Parquet, 500 columns | 0.1M | 6.13, 7.18, 7.08 | 2,406 |
+
+## Without recomputation
+
+These runs had `--recompute-fraction 0`, and predate the current machine lifecycle.
+
+### The whole weekly job
+
+2,500 steps of 1,048,576 in [numerics version 2](../docs/reference/model-quality.md#the-weekly-job), on 64 machines of 8 cores, each with `worker --threads 8`. Every minute one machine
+was killed, and restarted 15 s later. One run, from the synthetic source, with `--min-workers 60`.
+
+| Measure | Result | Target |
+|---|---|---|
+| From the coordinator's start to the last save | **17 min 46 s**, or 2.46M samples/s | 15 minutes; the goal is 10 |
+| [Held-out log loss](../docs/reference/model-quality.md#the-weekly-job) against 40,000 steps of 65,536 | **+0.062%** | +0.05% |
+| Step | Mean 395 ms, median 377 ms, 99th percentile 679 ms | |
+| Time in steps, after the first 12.5 s, with 17 crashes | **94%** | 95% on 512 machines |
+
+A crash stops training for 1.5 to 2.2 s. A few seconds later, moving the prefetched chunks stops it for another 1.1 to 1.8 s. A restarted machine joins at the next crash,
+so 63 machines trained. On 128 one-core machines at batch 262,144, the two stops take 2.7 to 4.0 s and 1.8 to 2.1 s, which leaves **91%** of a minute.
+
+### Many machines
+
+The weekly model from the synthetic source, with one worker on each machine, three runs each. A rate is the batch divided by the mean step of a run of 24 to 130 steps, without its first third or its first 20 steps, whichever is fewer.
+
+| Machines x cores | Batch | Samples/s, median (range) | Step | `plan` | Roofline |
+|---|---|---|---|---|---|
+| 64 x 8 | 1,048,576 | 2.75M (2.61-2.84) | 382 ms | 401 ms | 207 ms |
+| 64 x 8 | 2,097,152 | 3.75M (3.63-3.93) | 559 ms | 510 ms | 231 ms |
+| 64 x 8 | 65,536 | 406,000 (385,000-502,000) | 161 ms | 138 ms | 52 ms |
+| 128 x 1 | 262,144 | 443,000 (437,000-449,000) | 591 ms | 408 ms | 104 ms |
+
+- `plan` had `--bandwidth 135 --latency 1`, as [measured](../benchmarks/README.md#several-machines) with bare sockets. The roofline is its figure too.
+- The last row has the slices of 512 one-core machines at batch 1,048,576. That size was not run.
+- Batch 2,097,152 does [not reach equal quality](../docs/reference/job-file.md#large-batches): a smaller model lost 0.07%.
+- At batch 1,048,576 a machine sends 24 MB a step. The arithmetic takes 135 ms and runs during the collective, which takes 355 ms: it waits for the
+  slowest machine, whose sums need 250 to 290 ms where the median needs 180 ms.
+- At batch 65,536, each of about 15 dependent hops waits for the slowest virtual machine, and the goal of 1,000,000 samples/s is missed. The 99th percentile is **1.9 to 2.8 times**
+  the median step (target 1.5). There, 64 machines are hardly faster than 16, which train 300,000 to 450,000 samples/s.
+- At batch 262,144, 4 to 9 machines of 8 cores trained 310,000, 484,000, 505,000, 519,000, 568,000 and 593,000 samples/s (one run each). For other counts, the cost model
+  has one more machine at most 6% slower (target 10%). Tests compare its bytes with the counted bytes of every machine.
+
+### Audit
+
+[Parallel replay](../docs/guides/parallel-replay.md) on 16 machines of 8 cores, with the bundle on a seventeenth. The job is the weekly one at batch 65,536, with tables of at most 500,000 rows and
+intervals of 150 steps. One worker was killed and restarted in each replay. A rate counts the whole `coordinator` command; one run each.
+
+| Run | Time | Samples/s | Ratio | Target |
+|---|---|---|---|---|
+| Training on one ring of the same machines | | 355,000 | | |
+| Ten intervals | 123 s | 797,000 | 2.2x | 2x |
+| Sixteen intervals | 132 s | 1,189,000 | 3.4x | 3x |
+
+### Many workers on one host
+
+- On 32 idle cores, 20 steps of a tiny job on 512 one-worker machines took 0.9, 1.1 and 1.4 times as long as on the same workers in 3 machines
+  (three pairs; target 1.5). On 1,000 they took 1.0 and 1.1 times as long (two pairs).
+- In simulation up to 10,000 machines, a save costs the leader 4 messages and 326 bytes per machine.

@@ -1,7 +1,7 @@
 # The whole job on two billion rows
 
 Every large run had used the synthetic source, and `prepare` had seen 20 million rows. The times of the one complete run are in
-[docs/reference/performance.md](../docs/reference/performance.md#two-billion-rows-from-the-store-to-a-signed-replay). It ended with these hashes, in training and in the replay:
+[superseded-measurements.md](superseded-measurements.md#two-billion-rows-from-the-store-to-a-signed-replay). It ended with these hashes, in training and in the replay:
 
 | Hash | Value |
 |---|---|
