@@ -19,7 +19,7 @@ No host here has the disk for 2 billion rows (183 GB, and 215 GB of dataset), or
 
 The 64 machines are released before the audit starts. Its store is on one-core machines, because the disks of 16 cannot hold the table, the dataset and their caches.
 
-## The first run: training from the store is the largest wait
+## The first run: slow steps from the store
 
 At commit 6846d35c, on 64 x 8 cores with AVX-512 VNNI and one more machine for the coordinator, the scheduler and the store's master. Five workers were stable. Every 30 s, one machine lost its
 training and Dask processes for 5 s. The run was stopped at step 61, because it would have taken over 25 minutes more without faults.
@@ -54,3 +54,23 @@ Those batches have only 99 blocks of 256. The rule now keeps 8,192 blocks in a b
 
 The page path, the repair delay, the block size and the tails of `prepare` have changed. One host could only count their processor time and requests. Do the steps now wait for pages, and
 what do questions 1, 3 and 4 give? The run ends early if its steps take over 0.9 s with the faults, and the audit's machines start only after that is known.
+
+## The second run: overloaded machines
+
+At commit 89401aa0, with the same layout and faults. It was stopped at step 110.
+
+| Stage | First run | Second run |
+|---|---|---|
+| `prepare` | 204 s | 170 s: scan 50, count 9, fit 10, encode 68, store 8, the rest 25 |
+| Until the first step | 115 s | 53 s |
+| The first read of records after a change | 1.5 to 6.5 s | 0.2 to 2.1 s |
+| A stop for a crash; for a join | 6 to 10 s; 4 to 5 s | 4.9 to 7.3 s; 3.0 to 7.8 s |
+| A step without faults | 1.1 to 1.5 s | Median 1.07 s, from 0.74 to 2.56 |
+| The same job on the synthetic source, on the same machines | Not run | Median 0.73 s, from 0.54 to 1.42 |
+
+So the page path was only a part. The control that the first run lacked shows that these machines are slow without any store, and `/proc/stat` shows why: their hosts took up to 61% of a machine's processor time,
+over a third on eight machines, and a median of 7%. Every step waits for the slowest machine, and none was excluded. Writing the table had hinted at it: 54 s on the machines that gave steps of 0.43 s, then 71 s and 80 s.
+The first run's conclusion, that the store was the largest wait, was therefore not established: its stolen time was not recorded, and the page path's gain alone is unknown.
+A profiler took two cores of every fourth machine for 15 s after the crashes had ended; the median above is that of later steps.
+
+Neither run reached the pause, the coordinator's restart, the export or the audit, which have run together only on one host, at a small size. A later run should record stolen time from its start, and time 40 synthetic steps before it writes the table.
