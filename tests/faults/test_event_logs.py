@@ -1,10 +1,12 @@
-"""The events of several coordinators in one bundle."""
+"""The events of several generations and coordinators."""
 
 import json
 
 import pytest
 
 from tests.faults import faults
+from tests.faults.disks import list_events
+from tests.support.faults.failpoints import trigger_failpoint
 from tests.support.waiting import wait_until
 
 
@@ -25,3 +27,21 @@ def test_a_bundle_has_the_events_of_a_former_leader(start_cluster):
     assert [json.loads(line)["event"] for line in lines].count("term_started") >= 2
     cluster.stop()
     cluster.check_promises()
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("machine", ["machine-0", "machine-1"])
+def test_each_saved_step_has_one_duration(start_cluster, machine):
+    """The crash abandons a save. Rank 0 is on machine-0, which returns without any duration."""
+    cluster = start_cluster(machine_count=2)
+    cluster.wait_for_all_machines()
+    for _ in range(2):
+        trigger_failpoint(cluster, f"save.before_report@{machine}")
+        cluster.wait_for_all_machines()
+        cluster.wait_for_progress()
+    cluster.finish()
+    assert len(list_events(cluster, "generation_ended")) >= 2
+    duration_count = 0
+    for event in list_events(cluster, "saved"):
+        duration_count += len(event["step_durations_s"])
+        assert duration_count == event["step"]

@@ -534,9 +534,9 @@ class Prepared(Message, frozen=True, kw_only=True):
 
 
 class Timings(Struct, frozen=True):
-    """Rank 0's measurements since its previous save."""
+    """Of unpublished steps. Ranks above 0 report only the steps of earlier generations."""
 
-    step_durations_s: list[float]
+    step_durations_s: dict[int, float]  # by step
 
 
 class Saved(Message, frozen=True, kw_only=True):

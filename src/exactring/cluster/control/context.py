@@ -20,6 +20,7 @@ class Context:
     started_at_s: float
     now_s: float
     head_step: int = 0  # of the last published record
+    timed_step: int | None = None  # `saved` events have the durations of the steps up to it
     published_record: CommitRecord | None = None  # the last one of this term
     archives_origin: bool = True  # False if run.origin is only a later backup of this same run
     epoch: int = 0  # 0 until the leader has chosen one

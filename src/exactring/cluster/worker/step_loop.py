@@ -125,7 +125,7 @@ class StepLoop:
                 _STEP_TIME_DECAY * self.recent_step_s, started_at_s - previous_s
             )
             if overflow is None:
-                self._retained_state.step_durations_s.append(round(started_at_s - previous_s, 5))
+                self._retained_state.step_durations_s[step] = round(started_at_s - previous_s, 5)
             is_last = overflow is not None or step == plan.last_step or SaveFlags.HALT in flags
             if end_step is None and is_end_due(flags) and not is_last:
                 end_step = step + 1  # which has already run forward
@@ -146,7 +146,10 @@ class StepLoop:
     def _save(self, is_last: bool, overflow: str | None = None, check_time_s: float = 0.0) -> None:
         step = self._retained_state.entries[-1].step
         sent_byte_count = self._executor.remote_sent_byte_count
-        timings = Timings(self._retained_state.step_durations_s)
+        self._retained_state.forget_entries(self._saver.published_step)
+        # Rank 0 may have joined after the steps of earlier generations, so all ranks report those.
+        last_timed_step = step if self._start.rank == 0 else self._plan.step
+        durations_s = self._retained_state.select_durations(0, last_timed_step)
         report = Saved(
             generation=self._start.generation,
             step=step,
@@ -155,10 +158,9 @@ class StepLoop:
             is_last=is_last,
             overflow=overflow,
             sent_byte_count=sent_byte_count - self._reported_byte_count,
-            timings=timings if self._start.rank == 0 else None,
+            timings=Timings(durations_s) if durations_s else None,
         )
-        self._retained_state.step_durations_s, self._reported_byte_count = [], sent_byte_count
-        self._retained_state.forget_entries(self._saver.published_step)
+        self._reported_byte_count = sent_byte_count
         self._saver.start_save(self._held_state, report, check_time_s)
         # Training past an unpublished archive would lose it if the generation ended meanwhile.
         if is_last or self._plan.archives.includes_step(step):

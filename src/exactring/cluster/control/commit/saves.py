@@ -77,10 +77,18 @@ class SaveCollector:
         self._repair_at_s: dict[int, float] = {}  # likewise
         self._retained_steps = self._list_retained_steps()
 
+    def start(self, step: int) -> None:
+        """The generation starts from step, which is before the published one if it recomputes."""
+        context, latest = self._context, self._publisher.latest
+        self.checked_step = min(step, len(self._ledger.entries) - 1)
+        if context.timed_step is None:  # earlier terms have logged the steps that they published
+            context.timed_step = latest.record.step if latest else 0
+        context.timed_step = min(context.timed_step, step)
+
     def adopt(self, published_step: int) -> None:
         """Ignore the saves up to published_step, which an earlier leader has published."""
         self.checked_step, self._submitted_order = published_step, (published_step, False)
-        self.published_step = published_step
+        self.published_step = self._context.timed_step = published_step
 
     @property
     def is_saving(self) -> bool:
@@ -146,10 +154,20 @@ class SaveCollector:
         self._context.log(
             "saved",
             step=first.step,
-            step_durations_s=first.timings.step_durations_s if first.timings else [],
+            step_durations_s=self._collect_durations(save),
             sent_byte_count=sum(saved.sent_byte_count for saved in save.reports.values()),
         )
+        self._context.timed_step = first.step
         return first
+
+    def _collect_durations(self, save: _Save) -> list[float]:
+        """Return those of the steps after timed_step, each from the lowest rank that has it."""
+        durations_s: dict[int, float] = {}
+        for rank in sorted(save.reports, reverse=True):
+            if timings := save.reports[rank].timings:
+                durations_s |= timings.step_durations_s
+        timed_step = self._context.timed_step or 0
+        return [durations_s[step] for step in sorted(durations_s) if step > timed_step]
 
     @functools.cached_property
     def _domains(self) -> dict[str, Domain]:

@@ -107,7 +107,7 @@ class Generation:
                 first_save = "background"
         self.held_chunks += list_held_chunks(holders, len(self.workers))
         self.uses_memory = any(point.in_memory)
-        self.saves.checked_step = min(point.step, len(self._ledger.entries) - 1)
+        self.saves.start(point.step)
         self.plan = self._build_plan(point.step, last_step, first_save, holders, point.slice_sizes)
         connected = prepared if successor and successor.has_links else None
         if connected and _get_failure_fields(connected) == _get_failure_fields(self.plan):

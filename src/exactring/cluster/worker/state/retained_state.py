@@ -28,7 +28,7 @@ class RetainedTrainingState:
         self._failed_check_count = 0
         self.pending_generation: int | None = None
         self.slice_size = 0
-        self.step_durations_s: list[float] = []  # since the last save
+        self.step_durations_s: dict[int, float] = {}  # by step, until it is published
         self.loaded_chunks: set[int] = set()
         self.entries: list[LedgerEntry] = []  # consecutive, up to the committed step
 
@@ -64,7 +64,7 @@ class RetainedTrainingState:
                 held_state.rollback()
             if start.memory_action == "discard":
                 self.loaded_chunks, self._step_generation = set(), -1
-                self.entries, self.step_durations_s = [plan.entry] if plan.entry else [], []
+                self.entries, self.step_durations_s = [plan.entry] if plan.entry else [], {}
             self.pending_generation = None
             self._set_chunks(sorted(self.loaded_chunks.union(chunks)))
             self._serving_generation, self._is_serving = start.generation, True
@@ -105,6 +105,11 @@ class RetainedTrainingState:
 
     def forget_entries(self, published_step: int) -> None:
         self.entries = self.entries[max(0, published_step - self.entries[0].step) :]
+        self.step_durations_s = self.select_durations(published_step + 1, self.entries[-1].step)
+
+    def select_durations(self, first_step: int, last_step: int) -> dict[int, float]:
+        items = self.step_durations_s.items()
+        return {step: duration_s for step, duration_s in items if first_step <= step <= last_step}
 
     def list_entries(self, first_step: int, last_step: int) -> list[LedgerEntry]:
         return [entry for entry in self.entries.copy() if first_step <= entry.step <= last_step]
