@@ -22,6 +22,7 @@ from exactring.object_store import RequestRefusedError, S3Path, StoreUnavailable
 from exactring.saved_state.best_step import wait_for_validation
 from exactring.saved_state.outputs import check_bundle_directory, find_written_bundle
 from exactring.saved_state.signatures import SigningKey, compute_signer, decode_signing_key
+from exactring.storage.backups.store import BackupStore
 from exactring.system.files import create_directory
 
 _logger = logging.getLogger(__name__)
@@ -59,6 +60,23 @@ def find_exported_status(
     else:
         return msgspec.structs.replace(bundle.read_full_status(), validation_error=None)
     raise InputError(f"--output {output_directory} already has a bundle {problem}")
+
+
+def is_backup_behind(backup_path: str | Path | None, exported: Status) -> bool:
+    """Return whether --backup is unreadable, or lacks the step of exported or an archive."""
+    if backup_path is None:
+        return False
+    store = BackupStore(parse_path(backup_path))
+    try:
+        record = next((item.record for item in store.read_manifests(exported.saved_step)), None)
+        return (
+            record is None
+            or record.chain_hash != exported.chain_hash
+            or not all(map(store.checkpoints.read_manifest, record.checkpoints))
+        )
+    except (ExactringError, OSError) as error:
+        _logger.warning("cannot read --backup %s: %s", backup_path, error)
+        return True
 
 
 def _check_writable(output_directory: Path) -> None:

@@ -149,7 +149,7 @@ def run_coordinator(
         Option(
             "--output",
             metavar="BUNDLE",
-            help="Export the finished job before any worker exits. If BUNDLE has it, only exit.",
+            help="Export the finished job before any worker exits. An existing BUNDLE is kept.",
         ),
     ] = None,
     signing_key_path: options.SigningKeyOption = None,
@@ -160,7 +160,7 @@ def run_coordinator(
 ) -> None:
     """Run one coordinator of a real cluster. Given a bundle, it replays it."""
     with shorten_imports():
-        from exactring.audit.final_export import find_exported_status
+        from exactring.audit.final_export import find_exported_status, is_backup_behind
         from exactring.audit.run_settings import load_run_settings
         from exactring.cluster.coordinator import server
         from exactring.cluster.coordinator.finished_server import announce_finished_job
@@ -228,11 +228,13 @@ def run_coordinator(
         started_at_unix_s=STARTED_AT_UNIX_S if store_url else IMPORTED_AT_UNIX_S,
     )
     if output_directory is not None:
-        if exported := find_exported_status(settings, output_directory, signing_key):
+        exported = find_exported_status(settings, output_directory, signing_key)
+        if exported and not is_backup_behind(run.options.backup_path, exported):
             announce_finished_job(settings, exported, advertise)
             print_final_status(exported, as_json)
             return
-        output = BundleOutput(output_directory.resolve(), encode_signing_key(signing_key))
+        encoded_key = encode_signing_key(signing_key)
+        output = BundleOutput(output_directory.resolve(), encoded_key, exported is not None)
         settings = replace(settings, output=output)
     settings = replace(settings, run=_add_validation(run, run_directory, validation_inputs))
     if is_replay:

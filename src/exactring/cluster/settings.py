@@ -172,6 +172,7 @@ class BundleOutput:
 
     directory: Path
     signing_key: bytes = field(repr=False)  # empty for an unsigned bundle
+    is_written: bool = False  # by an earlier start, whose last backup is incomplete
 
 
 @dataclass(frozen=True, kw_only=True)

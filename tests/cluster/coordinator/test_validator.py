@@ -188,6 +188,30 @@ def test_no_bundle_is_written_until_every_step_is_validated(reference, tmp_path)
     assert select_results(run_json_command("status", bundle)) == reference.results
 
 
+def test_a_repeated_command_completes_the_backup_of_its_bundle(reference, tmp_path):
+    run, bundle, backup = tmp_path / "run", tmp_path / "bundle", tmp_path / "backup"
+    options = "--validate", reference.holdout, "--output", bundle, "--backup", backup
+    options += "--exit-when-done", "--failure-timeout", 2
+    with ExitStack() as stack:
+        coordinator, url = start_coordinator(stack, reference.job, run, *options)
+        (backup / "checkpoints").touch()  # a file in place of the directory fails every upload
+        machines = [start_machine(stack, url, tmp_path / x, "--exit-when-done") for x in "ab"]
+        assert coordinator.wait(COMMAND_TIMEOUT_S) == 5
+        checksums = (bundle / "SHA256SUMS").read_bytes()
+
+        (backup / "checkpoints").unlink()
+        command = "coordinator", reference.job, "--run-dir", run, *options, "--listen"
+        assert "no worker has connected" in run_command(*command, "127.0.0.1:0", exit_code=5).stderr
+        run_command(*command, url.removeprefix("http://"))
+        assert [machine.wait(COMMAND_TIMEOUT_S) for machine in machines] == [0, 0]
+        run_command(*command, "127.0.0.1:0")
+    assert (bundle / "SHA256SUMS").read_bytes() == checksums
+    run_command("export", backup, "--step", "best", "--output", tmp_path / "best")
+    status = run_json_command("status", tmp_path / "best")
+    assert status["saved_step"] == reference.results["best_step"]
+    assert select_results(run_json_command("status", backup)) == reference.results
+
+
 @pytest.mark.parametrize("saved_step", [100, 300])
 def test_the_best_step_of_an_unfinished_backup_has_a_warning(saved_step, caplog):
     steps = {"saved_step": saved_step, "validation_step": saved_step, "best_step": 40}

@@ -20,7 +20,7 @@ class BundleExporter:
     def __init__(self, settings: CoordinatorSettings, url: str, event_log: EventLog) -> None:
         self._settings, self._url, self._event_log = settings, url, event_log
         self.failure_count = 0
-        self.is_pending = settings.output is not None
+        self.is_pending = settings.output is not None and not settings.output.is_written
         self._has_started = False
 
     async def wait_for_earlier_bundle(self, output: BundleOutput) -> NoReturn:

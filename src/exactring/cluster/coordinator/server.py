@@ -5,8 +5,10 @@ import logging
 import os
 import signal
 import socket
+import time
 from collections.abc import Iterator
 from contextlib import AsyncExitStack, ExitStack, closing, contextmanager
+from typing import NoReturn
 
 from aiohttp import web
 
@@ -28,12 +30,12 @@ from exactring.cluster.network.credentials import check_listen_host, load_http_s
 from exactring.cluster.protocol import Done
 from exactring.cluster.run_checks import check_archive_count, check_run_settings
 from exactring.cluster.settings import CoordinatorSettings, RunSettings
-from exactring.cluster.status import Status
+from exactring.cluster.status import Status, check_final_status
 from exactring.cluster.store.backend import Backend, PrefixedBackend
 from exactring.cluster.store.election import ControlStore
 from exactring.cluster.store.sqlite import SqliteBackend
 from exactring.cluster.store.store_url import open_backend
-from exactring.errors import InputError
+from exactring.errors import IncompleteCopyError, InputError
 from exactring.object_store.transient_errors import reclassify_disk_faults
 from exactring.storage.directories.run_directory import (
     COORDINATOR_DIRECTORY,
@@ -48,6 +50,7 @@ from exactring.transport.sockets import LISTEN_BACKLOG
 
 OUTCOME_ATTEMPT_COUNT = 3  # each lasts as long as the lease, so an outage ends the term first
 SHUTDOWN_TIMEOUT_S = 1.0
+WORKER_TIMEOUT_FACTOR = 6  # failure timeouts, if only the last backup remains to be written
 ERROR_EXIT_TIMEOUT_S = 30  # with damaged memory, the event loop may never finish its tasks
 ACCEPT_BATCH_SIZE = 16  # TLS handshakes that start between two turns of the connected workers
 _logger = logging.getLogger(__name__)
@@ -157,7 +160,9 @@ async def _serve_requests(
         exporter = BundleExporter(settings, storage.store.url, event_log)
         job_end = _wait_for_end(settings, candidate, storage, exporter, stop_signals)
         tasks.append(asyncio.create_task(job_end))
-        if settings.output is not None:
+        if settings.output is not None and settings.output.is_written:
+            tasks.append(asyncio.create_task(_require_workers(settings.run, candidate)))
+        elif settings.output is not None:
             tasks.append(asyncio.create_task(exporter.wait_for_earlier_bundle(settings.output)))
         if settings.run.validation_inputs:
             tasks.append(asyncio.create_task(candidate.validator.run(lambda: candidate.driver)))
@@ -223,6 +228,9 @@ async def _wait_for_end(
         if status.exit_code == InputError.exit_code:  # this process's own job file or data
             driver.release_done()
             return status
+        has_bundle = settings.output is not None and status.state == "finished"
+        if settings.exit_when_done and has_bundle and status.backup_error is not None:
+            check_final_status(status)  # raises before Done: the next start needs the workers
         if settings.exit_when_done and _is_stop_unpublished(settings.run, driver, status):
             status = driver.get_status(await _confirm_head(driver))
             if driver.has_ended or not driver.is_done:
@@ -239,6 +247,22 @@ async def _wait_for_end(
         driver.release_done()
         if settings.exit_when_done:
             return status
+
+
+async def _require_workers(run: RunSettings, candidate: Candidate) -> NoReturn:
+    """The bundle is written, so the workers may have exited for good. Raise if none connects."""
+    timeout_s = WORKER_TIMEOUT_FACTOR * run.options.failure_timeout_s
+    deadline_s = time.monotonic() + timeout_s
+    while time.monotonic() < deadline_s:
+        await asyncio.sleep(TICK_INTERVAL_S)
+        driver = candidate.driver
+        if driver is None or driver.has_workers or driver.is_done:
+            deadline_s = time.monotonic() + timeout_s
+    raise IncompleteCopyError(
+        f"--output has the bundle, but --backup {run.options.backup_path} is incomplete or "
+        f"unreadable, and no worker has connected for {timeout_s:g} s. Start the workers and "
+        "repeat the command, or omit --backup"
+    )
 
 
 def _has_finished(driver: LeaderDriver) -> bool:
