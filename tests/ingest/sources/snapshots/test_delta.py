@@ -207,6 +207,24 @@ def test_unavailable_versions_are_refused_by_name(preparer, root):
         preparer.prepare_inputs(root)
 
 
+@pytest.mark.parametrize("version", [1, 2])
+def test_empty_commit_file_is_refused_unless_a_checkpoint_replaces_it(preparer, root, version):
+    write_deltalake(root, build_loans(0, 50))
+    table = DeltaTable(root)
+    table.delete("id = 3")
+    write_deltalake(table, build_loans(50, 60), mode="append")
+    expected, path = scan_delta(root, None), root / "_delta_log" / f"{version:020}.json"
+    content = path.read_bytes()
+    path.write_bytes(b"")
+    with pytest.raises(InputError, match=f"commit file .*{path.name} has 0 bytes"):
+        preparer.prepare_inputs(root)
+    assert_snapshot_rows(preparer, root, scan_delta(root, version - 1), version - 1)
+    path.write_bytes(content)
+    table.create_checkpoint()
+    path.write_bytes(b"")
+    assert_snapshot_rows(preparer, root, expected, None)
+
+
 @pytest.mark.parametrize("feature", ["catalogManaged", "futureFeature"])
 def test_unsupported_feature_is_refused_by_name(preparer, root, feature):
     write_deltalake(root, build_loans(0, 50))
