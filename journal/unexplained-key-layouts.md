@@ -79,6 +79,27 @@ since it needs a whole file without an earlier key or a new shape. The refused v
 
 The one refused ordinary week was an older bug. A float32 has every second integer above 2^24, so a counter that passed 16,777,216 looked rounded. The share of round keys now leaves out that expectation.
 
+## A sentinel explains no other key
+
+The profile had only the rows of each layout, so `UNKNOWN` made every code that was cut to seven characters a key of an earlier layout. Rows cannot fix that: a sentinel may have any number of them, and may
+vanish in the week in which one cut key appears. So the profile now has 16-bit hashes of the keys of each layout with at most five. While an exclusion is unaccounted for, other keys in such a layout
+count as a new layout. One earlier key explains none, and several explain their share of the new keys. A sentinel's rows no longer make the lengths of a column look random, either.
+The first version refused one ordinary window of 30 numbered addresses, so a number within the sizes of its counter is now exempt.
+
+Replaced keys of an earlier shape printed only `selects 0 records`, as an ordinary line without the earlier count. Now each loss of a carried exclusion is a warning. That left the changed month of a panel in
+one file, which loses nothing, so new keys that number over half of the earlier ones cause a warning too. Neither can be a refusal, since a deletion and a growing table are the same input.
+
+The first campaign, with sentinels in three of four columns, 12% of the changed weeks, and all truncations beside a sentinel. The exemption was fitted on seed 32, and the second warning was added after seed 33 had shown the need.
+
+| Weeks | Seed 32, before | Seed 32, after | Seed 33, after |
+|---|---|---|---|
+| Wrong records with a new shape | 3 of 1,301 | 0 | 0 of 1,191 |
+| Wrong records with an earlier shape | 62 | 62 | 60 |
+| Of those, without a warning | 30 | 4 with the first warning alone | 9 with the first warning alone, 0 with both |
+| Refused snapshots, deletions, windows, panels and increments | 0 of 470 | 0 | 0 of 465 |
+
+A name that loses a letter still has a length that an ordinary window may have. It is not refused, and the loss of its exclusion is a warning.
+
 ## `--allow-unmatched` learns nothing
 
 For a while the option added the new shapes to the profile, so that a new series asked once. But a user who passed it once for changed keys then lost those exclusions in every later week, without a message.

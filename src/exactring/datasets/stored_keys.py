@@ -13,6 +13,7 @@ ROW_BYTES = 16  # of a row of a digest table, and of an entry of a sample
 
 _THREE_ITEMS = msgspec.Meta(min_length=3, max_length=3)
 LayoutCounts = tuple[tuple[Index, Index], ...]
+RareLayouts = tuple[tuple[Index, tuple[Index, ...]], ...]
 
 
 class KeyShape(Spec, frozen=True, order=True, array_like=True):
@@ -36,6 +37,8 @@ class KeyProfile(Spec, frozen=True, kw_only=True):
     text_shapes: tuple[KeyShape, ...] = ()
     # For each level of describe_written_keys, pairs of a code and the most rows of one input.
     layouts: Annotated[tuple[LayoutCounts, ...], _THREE_ITEMS] = ((), (), ())
+    # Likewise, pairs of a code and the 16-bit hashes of its keys, if it has had only a few.
+    rare_layouts: Annotated[tuple[RareLayouts, ...], _THREE_ITEMS] = ((), (), ())
     affixes: tuple[Index, ...] = ()  # the hashes of keys without their digits
     sample: bytes = b""
     current_sample: bytes = b""  # of the keys since the last input that repeated most of them

@@ -174,6 +174,15 @@ def test_replaced_keys_of_an_earlier_layout_cause_a_warning(preparer):
     assert "no earlier key was found" in str(preparer.result.warnings)
 
 
+def test_replaced_month_of_a_panel_in_one_file_causes_a_warning(preparer):
+    keys = CODES[:400]  # the sample has all keys, so the count is exact
+    prepare_week(preparer, [keys[:350]], keys[EXCLUDED_INDEX])
+    prepare_week(preparer, [keys])
+    assert "no earlier key" not in str(preparer.result.warnings)
+    prepare_week(preparer, [[*keys * 2, *(key[::-1] for key in keys)]])
+    assert "no earlier key was found among about 400 of its keys" in str(preparer.result.warnings)
+
+
 def test_accepted_new_shape_causes_a_warning(preparer):
     prepare_week(preparer, [NUMBERS], NUMBERS[EXCLUDED_INDEX])
     assert prepare_week(preparer, [[*NUMBERS, "TMP-1"]]) == [EXCLUDED_INDEX]
@@ -196,13 +205,65 @@ def test_changed_keys_that_equal_an_ordinary_week_are_refused(preparer, keys, la
         assert "no earlier key was found" in str(preparer.result.warnings)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a sentinel has its shape")
-def test_key_truncated_to_the_length_of_a_sentinel_is_refused(preparer):
-    prepare_week(preparer, [[*CODES, "UNKNOWN"]], CODES[EXCLUDED_INDEX])
-    with pytest.raises(InputError):
-        prepare_week(
-            preparer, [[*delete_excluded_key(CODES), "UNKNOWN", CODES[EXCLUDED_INDEX][:7]]]
-        )
+@pytest.mark.parametrize(
+    ("sentinels", "later_sentinels"),
+    [
+        (["UNKNOWN"], ["UNKNOWN"]),
+        (["UNKNOWN"], []),
+        (["UNKNOWN"] * 50, ["UNKNOWN"] * 50),
+        (["UNKNOWN", "MISSING"], ["UNKNOWN", "MISSING"]),
+    ],
+)
+@pytest.mark.parametrize("truncated_count", [1, 15])
+def test_key_truncated_to_the_length_of_a_sentinel_is_refused(
+    preparer, sentinels, later_sentinels, truncated_count
+):
+    prepare_week(preparer, [[*CODES, *sentinels]], CODES[EXCLUDED_INDEX])
+    stop = EXCLUDED_INDEX + truncated_count
+    truncated = [key[:7] for key in CODES[EXCLUDED_INDEX:stop]]
+    kept = [*CODES[:EXCLUDED_INDEX], *CODES[stop:], *later_sentinels]
+    for files in [kept + truncated], [kept, truncated]:
+        with pytest.raises(InputError, match=f"has keys like '{truncated[0]}'"):
+            prepare_week(preparer, files)
+
+
+@pytest.mark.parametrize(
+    ("keys", "later_keys"),
+    [
+        ([*CODES, "UNKNOWN"], [*CODES[100:], *["UNKNOWN"] * 9, "unknown"]),
+        ([*CODES[:400], "AB1", "CD2", "EF3"], [*CODES[200:], "AB1", "GH4", "JK5"]),
+        (range(99_400, 100_002), range(99_700, 100_300)),
+        (range(99_400, 100_002), range(100_002, 100_300)),
+        (range(99_400, 100_002), range(99_700, 100_003)),
+        (
+            [*format_keys("LN{}", 100, 400), "AUTO400"],
+            [*format_keys("LN{}", 200, 400), "AUTO400", *format_keys("LN{}", 401, 420), "AUTO900"],
+        ),
+    ],
+    ids=["sentinel", "rare layout", "counter", "only new numbers", "one new number", "rare affix"],
+)
+def test_rare_layout_is_accepted_after_a_deletion(preparer, keys, later_keys):
+    prepare_week(preparer, [keys], keys[EXCLUDED_INDEX])
+    assert prepare_week(preparer, [later_keys]) == []
+
+
+@pytest.mark.parametrize(
+    ("later_keys", "expected"),
+    [
+        (
+            [*CODES[1:500], CODES[500]],
+            "no record was found for 1 of the 2 carried excluded values; "
+            "the carried exclusion 'values' selects 1 records, and 3 in an earlier dataset. ",
+        ),
+        ([*CODES[1:500] * 3, CODES[500]], "no record was found for 1 of the 2 carried excluded"),
+        (CODES[:501], "the carried exclusion 'values' selects 2 records, and 3 in an earlier"),
+    ],
+    ids=["replaced key", "replaced key in a longer panel", "one replaced record"],
+)
+def test_exclusion_that_selects_fewer_records_causes_a_warning(preparer, later_keys, expected):
+    prepare_week(preparer, [[*CODES[:500], CODES[0]]], *CODES[:2])
+    prepare_week(preparer, [later_keys])
+    assert any(f"column 'id': {expected}" in item for item in preparer.result.warnings)
 
 
 @pytest.mark.parametrize("pattern", ["{}", "LN{}"])

@@ -223,6 +223,8 @@ class _ColumnAccount:
             )
         elif has_carried and stored.profile and column.kind != "date":
             self._report_new_keys(comparison)
+        if has_losses:
+            self._report_losses()
         self.is_snapshot = comparison.is_full_snapshot() if stored.profile else None
         self.has_new_misses = has_new_misses or self._has_job_misses()
         counts = dict(Counter(total.selected_counts) | Counter(stored.selected_counts))
@@ -374,12 +376,38 @@ class _ColumnAccount:
             )
         self._warn(f"{message}; --allow-unmatched accepts that for this dataset only")
 
+    def _report_losses(self) -> None:
+        """Replaced keys of an earlier shape equal a deletion upstream, so this is no refusal."""
+        column, losses = self.column, []
+        value_count = self._summary.carried_value_count
+        if missed_count := value_count - self._count_matched_values():
+            losses.append(
+                f"no record was found for {missed_count} of the {value_count} carried excluded "
+                "values"
+            )
+        for name in [*[VALUES] * bool(column.carried), *map(describe_range, column.carried_ranges)]:
+            count = self._total.selected_counts.get(name, 0)
+            if count < (earlier_count := column.stored.selected_counts.get(name, 0)):
+                losses.append(
+                    f"the carried exclusion {name!r} selects {count} records, and "
+                    f"{earlier_count} in an earlier dataset"
+                )
+            elif count == 0 and name != VALUES and name not in column.stored.selected_counts:
+                losses.append(f"the carried exclusion {name!r} selects 0 records")
+        if losses:
+            self._warn(
+                f"column {column.name!r}: {'; '.join(losses)}. That is expected if those records "
+                "are not in this input; if they have replaced keys, no exclusion applies to them"
+            )
+
     def _report_new_keys(self, comparison: KeyComparison) -> None:
         pairs = zip(self._plan.sources, self._files, strict=True)
         names = [source.name for source, item in pairs if comparison.has_only_new_keys(item)]
         locations = [f"in {format_examples(names)}"] if names else []
         if keys := comparison.list_new_keys():
             locations.append(f"among the keys like {format_examples(keys)}, whose shape is new")
+        if not locations and (count := comparison.estimate_copied_keys()):
+            locations.append(f"among about {count} of its keys")
         if locations:
             self._warn(
                 f"column {self.column.name!r}: no earlier key was found "

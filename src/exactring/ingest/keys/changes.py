@@ -18,13 +18,14 @@ from exactring.ingest.keys.evidence import (
     thin_affixes,
     thin_layouts,
 )
-from exactring.ingest.keys.layouts import LayoutComparison
+from exactring.ingest.keys.layouts import LayoutComparison, extend_rare_layouts
 from exactring.ingest.keys.matching import VALUES, ColumnPlan
 from exactring.ingest.keys.profiling import has_few_affixes, list_known_entries
 from exactring.ingest.keys.shapes import (
     OPAQUE_PATTERNS,
     SAMPLE_SIZE,
     decode_shape,
+    estimate_key_count,
     thin_sample,
 )
 
@@ -53,6 +54,7 @@ def extend_profile(profile: KeyProfile, total: ColumnEvidence, is_snapshot: bool
         shapes=_extend_shapes(profile.shapes, total.shapes),
         text_shapes=_extend_shapes(profile.text_shapes, total.text_shapes),
         layouts=tuple(map(_extend_layouts, profile.layouts, total.layouts)),
+        rare_layouts=tuple(extend_rare_layouts(profile, total)),
         affixes=thin_affixes(profile.affixes + total.affixes),
         sample=sample,
         current_sample=current,
@@ -101,7 +103,9 @@ class KeyComparison:
         # If so, the keys are numbers with affixes. Otherwise their text shapes are compared.
         self._is_regular = _has_regular_patterns(profile)
         counters = self._counters if self._is_regular and has_few_affixes(profile) else {}
-        self._layouts = layouts = LayoutComparison(profile, total, counters, current)
+        self._layouts = layouts = LayoutComparison(
+            profile, total, counters, current, is_unaccounted
+        )
         missed = Counter(column.stored.selected_counts) - Counter(total.selected_counts)
         self._missed_row_count = max(missed.total(), 1) * is_unaccounted
         # If keys repeat, no count shows that an excluded borrower has no further record.
@@ -121,6 +125,12 @@ class KeyComparison:
         if len(entries) == 0 or len(sample) == 0 or self.has_earlier_keys(evidence):
             return False
         return thin_sample(sample, entries).tobytes() != self._profile.sample
+
+    def estimate_copied_keys(self) -> int:
+        """Return the count of new keys if they suffice for a changed month of a panel, or 0."""
+        earlier_count = estimate_key_count(self._profile.current_sample)
+        count = estimate_key_count(self._total.sample) - earlier_count * (1 - self.lost_share)
+        return round(count) * (self._is_key and self._has_identifiers and 2 * count > earlier_count)
 
     def is_full_snapshot(self) -> bool:
         """An increment also repeats most keys of a column like the state, but has fewer rows."""

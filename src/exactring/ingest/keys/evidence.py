@@ -16,6 +16,7 @@ from exactring.job.arrays import Int64Array
 
 MAX_AFFIX_COUNT = 64  # one more shows that the keys are free text
 MAX_LAYOUT_COUNT = 256  # likewise
+MAX_RARE_KEY_COUNT = 5  # of a rare layout, in all weeks
 CHANCE_SCALE = 2**8 * 5 // 4  # an integer sum does not depend on the split into chunks
 _Key = TypeVar("_Key")
 _Value = TypeVar("_Value")
@@ -61,6 +62,7 @@ class LayoutEvidence(NamedTuple):
     max_number: int
     has_known_affix: bool
     found_indices: frozenset[int]  # the known entries among them
+    first_keys: tuple[str, ...]  # distinct, and one more than MAX_RARE_KEY_COUNT at most
 
     def merge_with(self, other: "LayoutEvidence") -> "LayoutEvidence":
         return self._replace(
@@ -70,6 +72,9 @@ class LayoutEvidence(NamedTuple):
             max_number=max(self.max_number, other.max_number),
             has_known_affix=self.has_known_affix or other.has_known_affix,
             found_indices=self.found_indices | other.found_indices,
+            first_keys=(*dict.fromkeys(self.first_keys + other.first_keys),)[
+                : MAX_RARE_KEY_COUNT + 1
+            ],
         )
 
 

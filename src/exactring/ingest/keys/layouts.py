@@ -8,12 +8,18 @@ import functools
 import math
 import re
 import string
+import zlib
 from collections import defaultdict
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 
-from exactring.datasets.stored_keys import KeyProfile
+from exactring.datasets.stored_keys import KeyProfile, RareLayouts
 from exactring.ingest.keys.counters import MAX_CONTINUED_GAP, CounterComparison
-from exactring.ingest.keys.evidence import MAX_LAYOUT_COUNT, ColumnEvidence, LayoutEvidence
+from exactring.ingest.keys.evidence import (
+    MAX_LAYOUT_COUNT,
+    MAX_RARE_KEY_COUNT,
+    ColumnEvidence,
+    LayoutEvidence,
+)
 from exactring.ingest.keys.shapes import (
     OPAQUE_PATTERNS,
     SAMPLE_SIZE,
@@ -23,6 +29,7 @@ from exactring.ingest.keys.shapes import (
 
 _MAX_FRAME_COUNT = 3  # that all keys but the stray ones have, unless they are free text
 _MAX_STRAY_SHARE = 0.01  # of the rows
+_MAX_RARE_SHARE = 0.05  # of the earlier keys
 _MIN_FREQUENT_ROW_COUNT = 5
 _MAX_UNIQUE_ROWS_PER_KEY = 1.15  # 1, plus five standard errors of estimate_key_count
 _MIN_COPIED_SHARE = 0.75  # of the earlier keys, that a further month of a panel repeats
@@ -32,7 +39,8 @@ class LayoutComparison:
     """Compares the keys of total with profile, in the finest description that suits the column.
 
     counters is empty unless the keys are numbers with a few affixes. current_indices are the known
-    entries of profile.current_sample that are not excluded.
+    entries of profile.current_sample that are not excluded. is_unaccounted says that an exclusion
+    selects fewer records than before, or a value none.
     """
 
     def __init__(
@@ -41,6 +49,7 @@ class LayoutComparison:
         total: ColumnEvidence,
         counters: Mapping[str, CounterComparison],
         current_indices: frozenset[int],
+        is_unaccounted: bool,
     ) -> None:
         self._profile, self._current = profile, current_indices
         level = _select_level(profile, bool(counters))
@@ -53,9 +62,7 @@ class LayoutComparison:
         self._is_complete = len(layouts) <= MAX_LAYOUT_COUNT
         self._usual = [item for code, item in layouts.items() if self._is_usual(code, item)]
         self._new = [item for code, item in layouts.items() if not self._is_usual(code, item)]
-        self.new_key_count = sum(item.key_count for item in self._new)
         row_count = total.counts.get("present", 0)
-        self._has_usual_keys = _count_rows(self._usual) > _MAX_STRAY_SHARE * row_count
         self._usual_indices = frozenset[int]().union(*(x.found_indices for x in self._usual))
         self._key_count = estimate_key_count(profile.current_sample)
         self._rows_per_key = max(row_count / estimate_key_count(total.sample), 1)
@@ -64,6 +71,14 @@ class LayoutComparison:
         self._lost_count = len(current_indices - total.found_indices)
         rows_per_key = max(self._rows_per_key, self._earlier_rows_per_key)
         self.has_repeated_keys = rows_per_key > _MAX_UNIQUE_ROWS_PER_KEY
+        for code, hashes in profile.rare_layouts[level or 0] if is_unaccounted else ():
+            if layouts.get(code) in self._usual and (
+                item := self._find_new_rare_keys(layouts[code], hashes)
+            ):
+                self._usual.remove(layouts[code])
+                self._new.append(item)
+        self.new_key_count = sum(item.key_count for item in self._new)
+        self._has_usual_keys = _count_rows(self._usual) > _MAX_STRAY_SHARE * row_count
 
     def list_new_keys(self, missed_row_count: int) -> list[str]:
         """Return examples of the layouts that are neither variants nor part of a counter."""
@@ -83,6 +98,35 @@ class LayoutComparison:
     def _is_usual(self, code: int, item: LayoutEvidence) -> bool:
         """One sentinel does not make its layout that of many keys."""
         return self._earlier.get(code, 0) > (item.row_count > 4 * _MIN_FREQUENT_ROW_COUNT)
+
+    def _find_new_rare_keys(
+        self, item: LayoutEvidence, hashes: tuple[int, ...]
+    ) -> LayoutEvidence | None:
+        """Return item as a new layout, unless the few earlier keys with hashes explain its keys.
+
+        One earlier key may be a sentinel, so it explains no other. Several explain their share.
+        """
+        keys = [key for key in item.first_keys if _hash_key(key) not in hashes]
+        share = len(hashes) / estimate_key_count(self._profile.sample)
+        if not keys or share > _MAX_RARE_SHARE or self._has_random_layout(item):
+            return None
+        counter = self._find_counter(item)
+        if counter and counter.min_size <= len(str(item.max_number)) <= counter.max_size:
+            return None  # a rare affix of the counter, or its first numbers of this size
+        has_more_keys = len(item.first_keys) > MAX_RARE_KEY_COUNT
+        earlier_count = len(hashes) if has_more_keys else len(item.first_keys) - len(keys)
+        new_count = max(len(keys), item.key_count - earlier_count)
+        mean = share * self._estimate_new_rows() / self._rows_per_key
+        if len(hashes) > 1 and new_count <= mean + 5 * mean**0.5:
+            return None
+        # The earlier keys do not show that the others are variants.
+        found_indices = frozenset(sorted(item.found_indices)[earlier_count:])
+        return item._replace(example=keys[0], found_indices=found_indices)
+
+    def _estimate_new_rows(self) -> float:
+        """Return the count of rows in the earlier layouts whose keys are new."""
+        repeated_row_count = len(self._usual_indices & self._current) * self._rows_per_entry
+        return max(_count_rows(self._usual) - repeated_row_count, 0)
 
     def _list_new_groups(self, missed_row_count: int) -> list[LayoutEvidence]:
         """MG9 and MG10 are one group."""
@@ -171,7 +215,9 @@ class LayoutComparison:
 
     def _has_random_layout(self, item: LayoutEvidence) -> bool:
         """Return whether the column's layouts vary by chance, in the way that item differs."""
-        counts = self._earlier.values()
+        rare = self._profile.rare_layouts[self._level or 0]  # a sentinel may have many rows
+        max_counts = {code: len(hashes) * self._earlier_rows_per_key for code, hashes in rare}
+        counts = [min(count, max_counts.get(code, count)) for code, count in self._earlier.items()]
         min_count = 0 if self._level == 2 else _MAX_STRAY_SHARE * sum(counts)
         if sum(count > min_count for count in counts) < 2:
             return False
@@ -188,8 +234,7 @@ class LayoutComparison:
             return False
         rows_per_key = self._earlier_rows_per_key
         unique_count = sum(count < 2 * rows_per_key for count in self._earlier.values())
-        repeated_row_count = len(self._usual_indices & self._current) * self._rows_per_entry
-        new_row_count = max(_count_rows(self._usual) - repeated_row_count, 0) + item.row_count
+        new_row_count = self._estimate_new_rows() + item.row_count
         mean = (unique_count + 1) / estimate_key_count(self._profile.sample) * new_row_count
         return bool(item.row_count <= mean + 5 * (mean * rows_per_key) ** 0.5)
 
@@ -215,6 +260,25 @@ class LayoutComparison:
         has_new_prefix = not item.has_known_affix and decode_shape(item.shape)[0] == "A9"
         is_new_block = self._is_consecutive(item) and not item.found_indices
         return is_new_block or (has_new_prefix and 0 < item.max_number < 2 * item.min_number)
+
+
+def extend_rare_layouts(profile: KeyProfile, total: ColumnEvidence) -> Iterator[RareLayouts]:
+    """Yield the items of KeyProfile.rare_layouts after the input of total."""
+    levels = zip(profile.layouts, profile.rare_layouts, total.layouts, strict=True)
+    for counts, pairs, layouts in levels:
+        rare, earlier = dict(pairs), dict(counts)
+        for code, item in layouts.items():
+            if code in rare or code not in earlier:
+                rare[code] = (*sorted({*rare.get(code, ()), *map(_hash_key, item.first_keys)}),)
+                if max(len(rare[code]), len(item.first_keys)) > MAX_RARE_KEY_COUNT:
+                    del rare[code]
+        is_compared = 2 * len(earlier.keys() | layouts.keys()) <= MAX_LAYOUT_COUNT
+        yield tuple(sorted(rare.items())) if is_compared else ()
+
+
+def _hash_key(key: str) -> int:
+    """16 bits tell a few keys from others, but do not identify one."""
+    return zlib.crc32(key.casefold().encode()) & 0xFFFF
 
 
 def _select_level(profile: KeyProfile, has_counters: bool) -> int | None:

@@ -14,6 +14,7 @@ from exactring.ingest.keys.digest_tables import Rows, decode_rows, find_rows, so
 from exactring.ingest.keys.evidence import (
     MAX_AFFIX_COUNT,
     MAX_LAYOUT_COUNT,
+    MAX_RARE_KEY_COUNT,
     ColumnEvidence,
     ContainingKey,
     CountName,
@@ -239,8 +240,17 @@ def _count_layouts(
             int(group_numbers.max()),
             bool(has_known_affix[group].any()),
             frozenset(found[found >= 0].tolist()),
+            _list_first_keys(keys, group),
         )
     return layouts
+
+
+def _list_first_keys(keys: ColumnKeys, indices: Int64Array) -> tuple[str, ...]:
+    """The first few of indices usually suffice."""
+    count = MAX_RARE_KEY_COUNT + 1
+    if len(distinct := pc.unique(keys.keys.take(indices[:count]))) < count:
+        distinct = pc.unique(keys.keys.take(indices))
+    return tuple(distinct[:count].to_pylist())
 
 
 def _list_containing_keys(
