@@ -51,6 +51,23 @@ def test_a_pair_gets_the_share_of_its_slower_machine():
     assert sizes[::2] == pytest.approx([20_000, 10_000, 20_000], rel=0.03)
 
 
+@pytest.mark.parametrize(
+    ("slice_sizes", "expected_sizes"),
+    [
+        ([4000, 1000, 1000, 4000, 4000, 4000], [1000, 1000, 4000]),
+        ([0, 1000, 1000, 0, 4000, 4000], [1000, 1000, 4000]),
+        ([0, 0, 3000, 1000, 3000, 3000], [2000, 1000, 3000]),
+        ([1000, 4000, 4000, 1000, 4000, 4000, 4000], [1000, 1000, 4000]),
+    ],
+    ids=["slow second worker", "joiner", "two joiners", "group of three"],
+)
+def test_a_new_pair_restores_the_smallest_known_slice(slice_sizes, expected_sizes):
+    members = build_members(["c"] * len(slice_sizes))
+    assigner = SliceAssigner(members, form_check_groups(members, True), 6000, slice_sizes)
+    starts, stops = np.unique(assigner.list_assignments()[:, :2], axis=0).T
+    assert stops - starts == pytest.approx(expected_sizes, abs=2)
+
+
 def plan_weekly_job(batch_size, machine_count, numerics_version=2, **options):
     job = build_job(get_workload("weekly", batch_size), numerics_version=numerics_version)
     plan = build_remote_plan(Layout(job), machine_count, **options)

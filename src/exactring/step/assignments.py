@@ -37,12 +37,15 @@ class SliceAssigner:
         thread_counts = np.array([member.thread_count * member.computes for member in members])
         checks_only = [member.checks_only and not groups.is_paired for member in members]
         self._checker_thread_counts = thread_counts * checks_only
+        sizes = np.array(slice_sizes, np.int64)
         for ranks in self._group_ranks if groups.is_paired else ():
             self._reporters[ranks], thread_counts[ranks] = ranks[0], thread_counts[ranks].min()
+            # A change of members forms other pairs, each with the speed of its slowest worker.
+            sizes[ranks] = min(filter(None, sizes[ranks]), default=0)
         self._is_reporter = self._reporters == np.arange(len(members))
         thread_counts = thread_counts * self._is_reporter - self._checker_thread_counts
         self._split = WorkSplit(thread_counts, sample_count)
-        self._split.restore_shares(np.array(slice_sizes, np.int64))
+        self._split.restore_shares(sizes)
 
     def list_assignments(self) -> Int64Array:
         """Return a row for decode_assignment for each rank."""
