@@ -109,6 +109,7 @@ The [manual](../README.md#manual) describes the present. [`bugs/`](bugs/) has th
 - [dataset-pages](dataset-pages.md): Each page carries its own hash path.
 - [dataset-format-4](dataset-format-4.md): Parts that tasks write alone, shorter hash paths, and a target matrix.
 - [bulk-pages](bulk-pages.md): Pages of large slices without margins, and shards that move late and slowly.
+- [slow-machines](slow-machines.md): What the weekly job waits for on machines with steal time, and why neither the split nor eviction helped.
 - [object-store](object-store.md): Cached shards, and pages that machines exchange ahead of time.
 - [cold-caches](cold-caches.md): Direct page reads until the shards arrive, and bounds for blocks of keys.
 - [drift](drift.md): Which differences of new rows from training are refused.
