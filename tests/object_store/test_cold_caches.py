@@ -72,6 +72,35 @@ def test_first_step_does_not_wait_for_a_shard(stored, monkeypatch, tmp_path):
         peers.cancellation.cancel()
 
 
+def test_a_shard_that_arrived_after_the_last_search_is_not_read_from_the_store(
+    stored, monkeypatch, tmp_path
+):
+    server, job = stored[0].configure_clients(monkeypatch), replace(stored[1], steps=1)
+    may_download, download_shard = threading.Event(), ShardCache.download_shard
+    monkeypatch.setattr(
+        ShardCache, "download_shard", lambda *x: may_download.wait() and download_shard(*x)
+    )
+    monkeypatch.setattr(page_exchange, "_LOCATION_LIFETIME_S", 600)
+    exchanges, fill_rows = [], PageExchange.fill_rows
+    monkeypatch.setattr(
+        PageExchange, "fill_rows", lambda *x: exchanges.append(x[0]) or fill_rows(*x)
+    )
+    prefetcher = PagePrefetcher(job, Schedule(job), LOCATION, tmp_path, None)
+    peers = Peers([Member("machine", "127.0.0.1", 0, 1, True)], 0, None, Cancellation())
+    try:
+        prefetcher.begin_generation(peers)
+        cache = prefetcher.wait_for_slice(1, 0, range(64)).cache
+        may_download.set()
+        wait_until(lambda: len(cache.list_cached_shards()) == cache.shard_count, 120)
+        read_byte_count = server.count_read_bytes("records.bin")
+        exchanges[0].fill_rows(table := cache.allocate_table(np.array([5])), np.array([0]))
+        assert cache.reader.find_bad_page(table) is None
+        assert server.count_read_bytes("records.bin") == read_byte_count
+    finally:
+        may_download.set()
+        peers.cancellation.cancel()
+
+
 @pytest.mark.parametrize("do_shards_arrive", [True, False])
 def test_many_uncached_pages_wait_for_their_shards_while_those_arrive(
     stored, monkeypatch, tmp_path, do_shards_arrive

@@ -114,7 +114,8 @@ class PageExchange:
         """
         if self._has_recent_locations():  # else each call would ask all machines for lost shards
             self._wait_for_downloads(table.page_numbers[rows])
-            rows = self._read_uncached_rows(table, rows)
+            if self._is_uncached.mean() <= MAX_LAZY_UNCACHED_SHARE:  # more are being downloaded
+                rows = self._read_uncached_rows(table, rows)
         rows = self._read_from_sources(table, rows, self._sources)
         if len(rows):  # a joiner's shards are still with their previous owners
             rows = self._read_from_sources(table, rows, self.second_owners)
