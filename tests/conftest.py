@@ -12,6 +12,19 @@ from tests.support.tables import Preparer
 
 os.environ["AWS_EC2_METADATA_DISABLED"] = "true"  # also for a thread that outlives its test
 
+LONGEST_TEST_PREFIXES = "test_wheel_runs_both_guides", "test_40000_steps"
+
+
+@pytest.hookimpl(trylast=True)
+def pytest_collection_modifyitems(items):
+    """Start each test of several minutes early, in another process's share of the list."""
+    process_count = int(os.environ.get("PYTEST_XDIST_WORKER_COUNT", 1))
+    longest = [item for item in items if item.name.startswith(LONGEST_TEST_PREFIXES)]
+    share_size = len(items) // process_count
+    items[:] = [item for item in items if item not in longest]
+    for index, item in enumerate(longest):
+        items.insert(index * (share_size + 1), item)
+
 
 @pytest.fixture
 def preparer(tmp_path):
