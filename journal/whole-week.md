@@ -73,4 +73,6 @@ over a third on eight machines, and a median of 7%. Every step waits for the slo
 The first run's conclusion, that the store was the largest wait, was therefore not established: its stolen time was not recorded, and the page path's gain alone is unknown.
 A profiler took two cores of every fourth machine for 15 s after the crashes had ended; the median above is that of later steps.
 
+[Slow machines](slow-machines.md) has the analysis of the traces, and the changes to try next.
+
 Neither run reached the pause, the coordinator's restart, the export or the audit, which have run together only on one host, at a small size. A later run should record stolen time from its start, and time 40 synthetic steps before it writes the table.
