@@ -1,7 +1,7 @@
 """Time what one failure costs a running job, and goodput under periodic kills.
 
 Recovery time runs from the fault to the end of the first step on the new ring. The scenario
-`membership` crashes, adds and removes whole machines.
+`membership` crashes, adds and removes whole machines; `recurring` crashes one after another.
 """
 
 import argparse
@@ -204,42 +204,68 @@ def measure_leader_loss(job_path: Path, options: argparse.Namespace) -> None:
         print_times("from a restart to the end of its first step", restart_times_s)
 
 
+class MachineCluster:
+    """One coordinator, and machines that are started and ended one by one."""
+
+    def __init__(self, job_path: Path, options: argparse.Namespace, stack: contextlib.ExitStack):
+        self._job_path, self._stack = job_path, stack
+        self._credentials = observation.create_credentials(job_path.parent)
+        address = f"127.0.0.1:{find_free_ports(1)[0]}"
+        self._url, self._worker_count = f"https://{address}", options.workers // options.machines
+        self.client = CoordinatorClient(self._url, self._credentials)
+        arguments = ["--run-dir", job_path.with_name("run"), "--listen", address]
+        self._start_process("coordinator", "coordinator", job_path, *arguments)
+        self.machines: dict[int, subprocess.Popen] = {}
+        for index in range(options.machines):
+            self.start_machine(index)
+        self.wait_for_machines(options.machines)
+
+    def start_machine(self, index: int) -> None:
+        name = f"machine-{index}"
+        arguments = ["--coordinator", self._url, "--data-dir", self._job_path.with_name(name)]
+        arguments += ["--machine", name, "--workers", self._worker_count, "--threads", 1]
+        arguments += ["--listen", "127.0.0.1:0"]
+        self.machines[index] = self._start_process(name, "worker", *arguments)
+
+    def wait_for_machines(self, machine_count: int) -> None:
+        wait_until_settled(self.client, machine_count * self._worker_count)
+        wait_until(lambda: is_placement_final(self.client))
+
+    def _start_process(self, name: str, *arguments: object) -> subprocess.Popen:
+        command = [*arguments, "--credentials", self._credentials]
+        log_path = self._job_path.with_name(f"{name}.log")
+        return self._stack.enter_context(observation.start_command(command, log_path))
+
+
 def measure_membership_changes(job_path: Path, options: argparse.Namespace) -> None:
     """Crash a machine and start it again, then make it leave and join, options.trials times."""
-    credentials, (port,) = observation.create_credentials(job_path.parent), find_free_ports(1)
-    url, worker_count = f"https://127.0.0.1:{port}", options.workers // options.machines
-    client = CoordinatorClient(url, credentials)
     with contextlib.ExitStack() as stack:
-
-        def start_process(name: str, *arguments: object) -> subprocess.Popen:
-            command = [*arguments, "--credentials", credentials]
-            log_path = job_path.with_name(f"{name}.log")
-            return stack.enter_context(observation.start_command(command, log_path))
-
-        def start_machine(name: str) -> subprocess.Popen:
-            arguments = ["--coordinator", url, "--data-dir", job_path.with_name(name)]
-            arguments += ["--machine", name, "--workers", worker_count, "--threads", 1]
-            return start_process(name, "worker", *arguments, "--listen", "127.0.0.1:0")
-
-        def wait_for_machines(machine_count: int) -> None:
-            wait_until_settled(client, machine_count * worker_count)
-            wait_until(lambda: is_placement_final(client))
-
-        arguments = ["--run-dir", job_path.with_name("run"), "--listen", f"127.0.0.1:{port}"]
-        start_process("coordinator", "coordinator", job_path, *arguments)
-        machines = [start_machine(f"machine-{index}") for index in range(options.machines)]
-        wait_for_machines(options.machines)
+        cluster = MachineCluster(job_path, options, stack)
         for trial in range(2 * options.trials):
             index = random.randrange(options.machines)
             if trial % 2:
-                machines[index].terminate()
-                machines[index].wait()
+                cluster.machines[index].terminate()
+                cluster.machines[index].wait()
             else:
-                observation.kill_process_tree(machines[index])
-            wait_for_machines(options.machines - 1)
-            machines[index] = start_machine(f"machine-{index}")
-            wait_for_machines(options.machines)
-        print_changes(client)
+                observation.kill_process_tree(cluster.machines[index])
+            cluster.wait_for_machines(options.machines - 1)
+            cluster.start_machine(index)
+            cluster.wait_for_machines(options.machines)
+        print_changes(cluster.client)
+
+
+def measure_recurring_crashes(job_path: Path, options: argparse.Namespace) -> None:
+    """Crash and restart another machine every options.interval seconds."""
+    with contextlib.ExitStack() as stack:
+        cluster, start_unix_s = MachineCluster(job_path, options, stack), time.time()
+        indices = random.Random(0).sample(range(options.machines), options.trials)
+        for count, index in enumerate(indices, 1):
+            observation.kill_process_tree(cluster.machines[index])
+            cluster.start_machine(index)
+            time.sleep(max(0, start_unix_s + count * options.interval - time.time()))
+        print_changes(cluster.client)
+        for event in read_events(cluster.client, "slowest_phases", start_unix_s):
+            print(json.dumps(event))
 
 
 def is_placement_final(client: CoordinatorClient) -> bool:
@@ -251,6 +277,7 @@ def is_placement_final(client: CoordinatorClient) -> bool:
 
 SCENARIOS = {
     "membership": measure_membership_changes,
+    "recurring": measure_recurring_crashes,
     "kill": measure_worker_faults,
     "pause": measure_worker_faults,
     "leader": measure_leader_loss,
@@ -269,6 +296,7 @@ def main() -> None:
     parser.add_argument("--machines", type=int, default=8)
     parser.add_argument("--trials", type=int, default=20)
     parser.add_argument("--rounds", type=int, default=3, help="of the goodput scenario, 3 min each")
+    parser.add_argument("--interval", type=float, default=15, help="of the recurring scenario")
     parser.add_argument("--keep", action="store_true", help="keep the run directory and its logs")
     options = parser.parse_args()
     with contextlib.ExitStack() as stack:

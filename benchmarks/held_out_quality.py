@@ -111,7 +111,7 @@ def main() -> None:
             )
         metrics["step"] = model.entries[-1].step
         metrics["weights_hash"] = model.entries[-1].weights_hash
-        version = get_numerics(model.job.numerics_version).objective.synthetic_version
+        version = get_numerics(model.job.numerics_version).model.synthetic_version
         identity = model.job.synthetic, version, options.records
         metrics["records_hash"] = hash_json(identity)
     if options.save:

@@ -151,7 +151,7 @@ def main() -> None:
     with tempfile.TemporaryDirectory() as name, S3Server(Path(name) / "s3") as server:
         os.environ |= server.environment | {"AWS_ENDPOINT_URL": server.client.meta.endpoint_url}
         for path in arguments.dataset.iterdir():
-            server.client.upload_file(str(path), BUCKET, f"dataset/{path.name}")
+            server.write_object(f"dataset/{path.name}", path.read_bytes())
         create_credentials(Path(name) / "credentials")
         ports, barrier, results = context.Array("i", count), context.Barrier(count), context.Queue()
         for rank in range(count):

@@ -14,6 +14,7 @@ import os
 import re
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
@@ -125,9 +126,12 @@ def run_week(options: argparse.Namespace) -> dict[str, Any]:
 
 def run_audit(options: argparse.Namespace) -> dict[str, Any]:
     bundle, dataset = f"{options.output}/bundle", f"{options.output}/rebuilt"
-    run_stage(options.directory, "verify", "verify", bundle, "--public-key", options.key)
+    verify_arguments = "verify", bundle, "--public-key", options.key
     rebuild_options = "--scheduler", options.scheduler, "--output", dataset
-    run_stage(options.directory, "rebuild", "rebuild", bundle, options.table, *rebuild_options)
+    with ThreadPoolExecutor(1) as executor:  # `verify` uses this host, and `rebuild` the others
+        verification = executor.submit(run_stage, options.directory, "verify", *verify_arguments)
+        run_stage(options.directory, "rebuild", "rebuild", bundle, options.table, *rebuild_options)
+        verification.result()
     replay_options = list_coordinator_options(options, "replay")
     return run_stage(
         options.directory, "replay", "coordinator", bundle, "--data", dataset, *replay_options

@@ -77,6 +77,11 @@ def compute_key_effects(column_index: int, ranks: np.ndarray) -> np.ndarray:
 
 def generate_block(seed: int, block_index: int) -> pa.Table:
     """Return the BLOCK_ROW_COUNT rows from index block_index * BLOCK_ROW_COUNT."""
+    return generate_block_with_logits(seed, block_index)[0]
+
+
+def generate_block_with_logits(seed: int, block_index: int) -> tuple[pa.Table, np.ndarray]:
+    """Return the rows of generate_block, and the true log-odds of their defaults."""
     generator = np.random.default_rng([seed, block_index])
     indices = block_index * BLOCK_ROW_COUNT + np.arange(BLOCK_ROW_COUNT)
     columns = {
@@ -106,7 +111,7 @@ def generate_block(seed: int, block_index: int) -> pa.Table:
         if column_index == 0:
             logits += 0.5 * effects * factors[1]
     columns["default"] = pa.array(logits > generator.logistic(size=BLOCK_ROW_COUNT))
-    return pa.table(columns)
+    return pa.table(columns), logits
 
 
 def write_content(name: str, content: bytes) -> None:

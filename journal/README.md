@@ -79,6 +79,7 @@ The [manual](../README.md#manual) describes the present. [`bugs/`](bugs/) has th
 - [membership-changes](membership-changes.md): Copying live state while training runs.
 - [suspicion](suspicion.md): Repeating a step without a silent worker, and a timeout that an overloaded host outgrows.
 - [patch-and-switch](patch-and-switch.md): No chunk or save on the path of a loss; the next executor built beside the steps.
+- [held-joins](held-joins.md): A restarted machine enters with the next crash, in its rank; paced spare saves; what both expose.
 - [machine-lifecycle](machine-lifecycle.md): One state machine for launch, leave and run switch; exit code 6.
 - [handover](handover.md): A generation in which leaving machines compute but hold nothing.
 - [handover-confirmation](handover-confirmation.md): A machine is released only after its peers have confirmed its copies.
@@ -109,7 +110,8 @@ The [manual](../README.md#manual) describes the present. [`bugs/`](bugs/) has th
 - [dataset-pages](dataset-pages.md): Each page carries its own hash path.
 - [dataset-format-4](dataset-format-4.md): Parts that tasks write alone, shorter hash paths, and a target matrix.
 - [bulk-pages](bulk-pages.md): Pages of large slices without margins, and shards that move late and slowly.
-- [slow-machines](slow-machines.md): What the weekly job waits for on machines with steal time, and why neither the split nor eviction helped.
+- [slow-machines](slow-machines.md): What the weekly job waits for on machines with steal time, eviction by contention, and announced moves of slices.
+- [hop-latency](hop-latency.md): The hops, wake-ups and tasks of a step on 64 machines, and what shortens them.
 - [object-store](object-store.md): Cached shards, and pages that machines exchange ahead of time.
 - [cold-caches](cold-caches.md): Direct page reads until the shards arrive, and bounds for blocks of keys.
 - [drift](drift.md): Which differences of new rows from training are refused.
@@ -152,6 +154,7 @@ The [manual](../README.md#manual) describes the present. [`bugs/`](bugs/) has th
 - [frozen-reader-comparison](frozen-reader-comparison.md): The frozen readers against the released programs, on random input.
 - [shared-scripts](shared-scripts.md): Reproduction scripts whose set-up no longer fits, and the tests that replace them.
 - [changed-tests-review](changed-tests-review.md): Independent verdicts on replaced tests.
+- [promise-check](promise-check.md): The promises under faults, and their independent check.
 - [promise-conflicts](promise-conflicts.md): Apparent conflicts between the promises and the manual.
 - [conflicting-statements](conflicting-statements.md): Verdicts on eight conflicts between promises.
 - [handover-weaker-promises](handover-weaker-promises.md): Whether six weakened promises and tests can be restored.
@@ -163,6 +166,9 @@ The [manual](../README.md#manual) describes the present. [`bugs/`](bugs/) has th
 - [baseline](baseline.md): The first complete version, and the gains against it.
 - [command-scaling](command-scaling.md): How each command scales with rows, steps and parameters.
 - [failure-cost](failure-cost.md): The cost of a failure, and of many workers.
+- [thousand-processes](thousand-processes.md): 1,000 machines on one host under faults, and what such a run can show.
+- [model-size](model-size.md): 1.2 billion parameters beside 300 million.
+- [wide-loans-baseline](wide-loans-baseline.md): LightGBM and the true probabilities on the week's table.
 - [large-clusters](large-clusters.md): The first runs on 128, 512 and 999 machines.
 - [two-billion-rows](two-billion-rows.md): The whole job on two billion rows.
 - [superseded-measurements](superseded-measurements.md): Tables of released or replaced code, moved from the manual.

@@ -31,3 +31,15 @@ About 3,800 bundles with one replaced value in `job.json` or `bundle.json`, rese
 cap: `verify` never crashed. Loading the model did, with a `ValueError`, because only `verify` validated the job.
 The validation moved into the bundle reader. One case remained, unequal counts of categorical names and
 cardinalities, which the reader now refuses too.
+
+## The report's bins, and which replays it counts
+
+The stability index samples up to 20,000 training records from the dataset, at its original path or at
+`--data DATASET`. Without the dataset it uses the stored histograms. A numeric column's bins are the deciles of training. A categorical column's are its 20 most frequent
+keys, its other keys and unknown keys; a bin with fewer than 5 sampled records joins the other keys. After `--preprocessing`, they are the first 20 keys of the vocabulary and its frequent later ones. Missing values are a bin, and half a row is added to each bin that is in use.
+
+A `--replay` directory counts by its own content, not by its `replay-result.json`. Its commit record must
+belong to a replay of this ledger, its ledger must equal the run's, and its checkpoints must be intact and match
+both. If the result file claims more than that, there is no page, and exit code 4. The directory of a
+`coordinator` holds no chunks, so only its checkpoints' hashes are compared, and the page says so. Of several coordinators, pass the one that led last.
+A replay of another bundle with this ledger, such as an unsigned copy, counts only if it started from the same checkpoint, and the page names that bundle.

@@ -36,3 +36,23 @@ The weekly model did not fit the shared host, and the cost in goodput was below 
 The coordinator now hashes the step before it starts, with 8 threads. That reads 2.4 GB once for the weekly job: 44 s if its link carries only 55 MB/s (computed). A restart skips it once the run has published that step.
 
 **Left:** a running job does not restore lost chunks from its backup. A coordinator with `--resume` cannot restart while the backup's store is down.
+
+## The response to each event
+
+Each backup compares `PATH` with the run, and writes whatever is missing or damaged, archives included. The leader reads and hashes each file once
+in its term, and again if its size, time or ETag changes. It repeats the comparison every interval, also while the job does not train.
+
+| Event | Effect |
+|---|---|
+| A holder fails, is lost, or uploads nothing for 30 s | Another holder uploads its chunks. |
+| The store is down, refuses, or answers nothing for 15 s (3 failure timeouts, if that is longer) | Training goes on. The backup is tried again within 15 s, and `backup_error` in the status has the cause. |
+| An archive cannot be uploaded | The step is stored, but `backup_step` stays. `backup_error` has the cause, and the archive is tried again within 15 s. |
+| `stop`, SIGTERM to the leader, or the end of the job | The state stays `running` until the last backup has ended. `stop`, the leader and exiting workers wait for it. |
+| `stop` or SIGTERM after the job's end | The last backup is repeated, so damage since then is repaired before the command, the leader or the last workers exit. The state does not change. |
+| `stop` or SIGTERM while too few machines are connected to know the saved step | No backup can be written. The exit code is 5 unless `PATH` has the newest step that the coordinator knows of. |
+| SIGTERM to all workers, before the coordinator | The job saves and pauses. The workers exit after the backup of that step. |
+| The last backup fails for 6 failure timeouts | `stop`, `train` and `coordinator` exit with 5. A coordinator that goes on running keeps trying; otherwise start the job again. |
+| `PATH` holds other files or another job, or access is refused | The coordinator does not start. It does start during an outage of the store or the mount. |
+| `PATH` holds the job with an exclusion that the run lacks | `train` does not start. A `coordinator` reports `backup_error`. No manifest is written. |
+| `PATH` holds a later step without an exclusion of the run | A resume would take that step, so `backup_error` is set until the run reaches it. |
+| `PATH` holds a run of the same job, and a `coordinator` would start a new one | It waits for that run's voters, because its own store may have been lost. Resume from the backup, give another `PATH`, or `retire` the voters with `--accept-unknown-saves`. |

@@ -39,3 +39,46 @@ One had a stall in 200 flips, and one a timeout in 1,300, after a flip that cras
 Both used an injector that consumed its request with one rename and answered with a second. A crash between the two left the harness waiting, and it reported that as a stall.
 That fits the second, whose job had resumed. The first also preceded the fixes for flips that survived a recovery. The old injector was put back for 200 flips in
 the arrays of offsets, and lost no answer, so the window is small. With one rename, 800 flips in arrays had no stall. The harness now keeps the directory.
+
+## What finds each wrong value in the coordinator
+
+| A wrong value in | Is found by | Then |
+|---|---|---|
+| The leader's job | Its checksum before each plan; the record's job hash, on each worker and voter and before an export | The term ends, and the next one has the job from a checked copy |
+| The leader's commit record | Its checksum before each record, plan and answer; each voter, which refuses a record that drops an archive or changes the run within a term | The term ends, and the next one reads the disks |
+| The leader's ledger | The hash chain, before a voter, the coordinator's directory, a backup or a reader gets an entry | The same |
+| A manifest in the leader | Its hash, before it is stored, and in turn for one manifest in 50 ms | The same |
+| A value in the control store | Its checksum | It counts as lost |
+| The coordinator's directory, or a bad sector there | Checksums and hashes | The history or the manifest comes from a machine |
+| The coordinator's code, modules or files of exclusions | An exception that only damaged code raises, ten internal errors in a row, or a checksum | It exits with code 1, and `train` or systemd restarts it |
+| The same, or its event loop | A child process whose requests get no answer | It is ended, and restarted likewise |
+| A record that the leader proposes | It stays unpublished for 3T, although no voter is slow or missing | The term ends, and the next one reloads its state |
+| Other state that keeps a durable save unpublished | A timer outside the leader | The term ends, and after a second one the process |
+| A control message, or a history that machines copy | Its checksum | The connection is closed, and the exchange is repeated |
+
+A machine never deletes an archive of its own published record. A voter that refuses an intact record is quarantined. Not covered are a flip in the job
+while the coordinator loads it, before its first checksum, and the leader's options, timers and lists of machines, or other damage that raises no error and leaves its port working and no save unpublished. That can stall the job or its readers until the coordinator restarts.
+
+## All series
+
+The harness flips bits in one of three workers, or in the coordinator, at a random time, and compares the next publications with a
+clean run. It picks one of about 58 kinds of arrays of 1 KiB or more, each equally often. The other targets are any resident writable `address`,
+a `private` page, which the process shares with no other, and a `table`: the anonymous read-only memory, which has the kernels' constants.
+
+| Process | Target | Seeds | Trials | Harmless | Repaired | Stalled | Wrong hash published |
+|---|---|---|---|---|---|---|---|
+| Worker | Arrays | 31, 35 | 800 | 573 | 227 | 0 | 0 |
+| Worker | `address` | 32 | 200 | 197 | 3 | 0 | 0 |
+| Worker | `table` | 21, 33 | 300 | 288 | 12 | 0 | 0 |
+| Worker | `private`, 20 bits at once | 34 | 150 | 6 | 144 | 0 | 0 |
+| Worker, with pairs | Arrays | 51 | 300 | 183 | 117 | 0 | 0 |
+| Worker, with pairs and fetched rows | Arrays of any size | 52 | 600 | 337 | 254 | 9 | 0 |
+| Coordinator | `address` | 41 | 150 | 150 | 0 | 0 | 0 |
+| Coordinator | `private` | 43 | 400 | 394 | 6 | 0 | 0 |
+| Coordinator | `private`, 20 bits at once | 46 to 49 | 1,000 | 781 | 218 | 1 | 0 |
+
+In the stall, the coordinator answered requests but published nothing for a minute. The timer for unpublished saves is meant for that case.
+
+The rows with pairs have `--numerics-version 3 --check-mode paired`, on four and five machines, and the second has `BIT_FLIP_MIN_BYTES=1`. Its nine stalls are quarantines of the damaged machine, for which the harness waited while the others trained.
+
+With `--recompute-fraction 0`, 1,910 flips in a worker's arrays and at any address published no wrong hash, 360 of them with an `s3://` dataset. A flip in a table can.

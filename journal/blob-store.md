@@ -45,3 +45,16 @@ workers, beside training, is the next step if lists of that size become ordinary
 
 One verified copy in a backup seemed enough. The old layout happened to have the lineage twice, and without that a single flipped bit made a backup impossible to resume: no dataset has the job's
 excluded values. `test_damaged_preprocessing_files_are_replaced_from_the_dataset` found it. The small blobs that nothing can replace are now stored twice on purpose.
+
+## Who holds which blobs
+
+| Holder | Directory | Has | Repairs from |
+|---|---|---|---|
+| Coordinator | `preprocessing/` | All that an export needs | The dataset, the resumed bundle or backup, `--backup`, the machines |
+| Backup | `preprocessing/` | The same | The coordinator |
+| Voter | `history/revisions/` | All that the dataset hash does not cover, before the record that names it. Three voters get the lists of keys, and a record waits for two failure domains | The leader |
+| Other machine | `history/revisions/` | The same, without bitmaps and lists of keys | A voter |
+| Any machine | `exclusions/` | The job's bitmaps, as a cache | The dataset, a coordinator |
+
+A reader of a directory or backup takes the first intact copy there, or else the dataset's. If none has the hash, it exits with code 4, and a coordinator with 2.
+A leader's first published record deletes the blobs that it does not name.

@@ -109,3 +109,9 @@ The constants of hops, stragglers, hiding and that work were fitted to the rows 
 
 The earlier model missed the one bad row by as much (555 ms). Predictions made before any run of this code, for the weekly job:
 510 ms at batch 2,097,152 on 64 x (1 x 8), 450 ms at 1,048,576 on 512 x (1 x 1), and 593 ms at 262,144 on 5 x (1 x 8).
+
+## The accuracy of `plan` in release 0.2
+
+- The step time leaves out crashes, saves and start-up. It also leaves out reading from an object store. Its constants were fitted to runs on 4 to 512 machines. There it was 0.69 to 1.32 times the measured step of the weekly job, and 0.87 to 1.00 with the default check on 64 machines of 8 cores
+
+  (the fastest run, where runs differed widely), and at worst 0.55 for another job.

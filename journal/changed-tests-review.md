@@ -205,7 +205,7 @@ Each known issue of the README has a strict expected failure, and each expected 
 | `test_job_does_not_overflow[64-0-…]` | **Weaker**: an expected failure again, because `--trials 0` reads no record, as released. The test of that promise is stricter |
 | The two mocked xfails for quarantines | Stricter: simulations of a renamed machine, a restart and hung disks replace them |
 | The xfails for a UUID, a two-digit year, a released key, data frames, a damaged `state.json` and a replay's checkpoints | As strict or stricter as ordinary tests. The first and third leave a narrower expected failure. `3/15/20` is refused, which its xfail allowed |
-| `test_deleted_runs.py`, and the deleted run in `test_next_job.py` | Stricter: the same `run_id` and no older step |
+| `test_deleted_runs.py`, and the deleted run in `test_next_job.py` | Stricter at that commit: the same `run_id` and no older step. A later change weakened the first; [restored](#five-restored-tests) |
 | The xfail for an early SIGTERM | Stricter: deterministic, and strict |
 | The message in `test_pending_exclusions.py`; the search for the leader in `test_last_backup.py` | As strict |
 
@@ -288,7 +288,8 @@ The independent test of the cluster record, which wrote neither, compared the re
 
 | Change | Verdict |
 |---|---|
-| Crashes during a switch; a damaged list of deletions; the tombstones in `test_next_job.py` and `test_deleted_runs.py` | Stricter |
+| Crashes during a switch; a damaged list of deletions; the tombstones in `test_next_job.py` | Stricter |
+| `test_deleted_runs.py` | **Weaker**, although this review first called it stricter; [restored](#five-restored-tests) |
 | The xfail for a spare save with room for two more saves was deleted | **Not fixed**: it became a [documented limit](spare-save-headroom.md#the-limit), which the status reports. Its successor has room for 2.99. |
 | `test_disks_without_room_for_three_saves_…` was loosened twice, to room for 2.99 and 25% of exposed saves | **Weaker. Restored** to 10% on 4 and 7 machines, which measure 3 of 89 and 4 of 75. Twenty machines measure 8 of 44, and keep 25%. The larger room is needed: with 2.9, seven machines have no spare save, and with 2.6 none of the three clusters has. The manual's 4.6 saves are corrected. |
 | `test_reads_during_a_shutdown_…`; exit code 6 in `test_machine_that_switches_after_sigterm_…` | As strict: exact expectations of documented changes |
@@ -320,3 +321,73 @@ Of the 196 test functions of d4ffc713 about keys and exclusions, all remain by n
 | A job's exact float32 digits | **Weaker**: an unmatched value is a warning if another value matches, where reader 4 refused it |
 | A key beside a released exclusion | **Weaker**: it is excluded with a warning, as the compatibility page says |
 | Integer seed 19 of `test_random_histories.py` | **Restored**, with reader 5 in its first week |
+
+## Changes from 4c8f649f to 89401aa0
+
+A review that wrote none of them compared the syntax tree of every test function. It ran only the stolen-time test and the preemptible model checks, and no mutations.
+
+| Test | Change and reason | Verdict |
+|---|---|---|
+| `test_gray_failures.py` (stolen time), `test_correlated_faults.py`, `test_generation_changes.py` | Replicas are rebuilt in a later generation, and the stolen-time test depended on the window's phase | Accepted, wrongly: **weaker**, and [restored](#five-restored-tests) |
+| `test_quarantine_policy.py` | Suspicion replaced the shorter timeout, so two cases expect the loss after T, not about T/2 | **Weaker** in time, by design; the same blame |
+| `model_check/model.py`, only with preemptible machines | It omits the election of a leader that has missed a publication of a lower or equal epoch, since a leader reads the store under its lease. A first version omitted more | Accepted; a mutation test shows that the omission is needed |
+| `test_handover_timeout.py` | Two xfails removed, the limit counts from SIGTERM, and exit code 5 became 6 | Stricter |
+| `test_tight_disks.py`, `test_run_blobs.py` | Xfails removed; the first runs for a voter and a non-voter | Stricter |
+| `test_killed_predict_leaves_no_file` | Its kill point, the final copy, is gone; it kills at the fsync and the link | Stricter: no xfail |
+| `test_determinism.py`, `test_random_clusters.py`, `test_random_delays.py`, `test_replay_binding.py`, `test_windows_follow_any_slices_and_steps` | More versions, seeds, fractions and slices. The disk audit lists the pilot's tensors | Stricter |
+| `test_a_late_task_uploads_nothing` | An ETag replaced the read-back, so only HEAD is allowed | Stricter |
+| `test_credentials.py`, `test_export.py`, `test_object_store.py` | An identical repetition succeeds; other content or another signer is still refused | Accepted |
+| `test_recomputed_steps.py` | A decorator on the same functions replaces its imports | The same options and cases |
+| `test_shard_caches.py`, `test_mounted_output.py`, the bit-flip injector, and seven tests of changed interfaces | The error is injected at the new write path; new signatures | The same assertions and limits |
+| The tests of `best/`; `test_scan_and_file_hash_share_one_download` | Removed with their subject | Successors exist; the review read only their names |
+
+Their authors listed three more, which no review has read. `test_version_3_equals_the_reference` lost one monotonic case to `test_the_signs_of_several_targets_equal_the_reference`. `test_log_that_is_damaged_in_transit_is_read_again` damages
+each of four downloads in turn, because two equal ones count as the object. `test_table_format_is_refused_from_any_path` expects another message at a table's root.
+
+## Five restored tests
+
+A last review compared them with d4ffc713. The author of the restorations wrote this section.
+
+| Test | Had lost | Now |
+|---|---|---|
+| `test_deleted_runs.py` | The case of a lost store and another job's tombstone, the second loss of the store, and `run_id not in run_ids` | All three, for 3, 4 and 5 machines. The last needed a fix: `retire --accept-unknown-saves` had kept the id at an older step, and now [renews it](choosing-the-head.md#retired-voters-that-return). An old store is still refused first, and a copy without a tombstone still waits for `retire` |
+| Stolen time | Late messages, late joiners, and any phase of the window | A second test has all three on 15 seeds, with the exact evicted set and one change. The first keeps 1.7 s |
+| The loss of one of three zones | A publication by the generation with all replicas | That generation must begin within 3 s of the first, and publish within the same 2 s |
+| `test_handover.py` | The expiry of `MIN_RESTART_WAIT_S` | Only an ended job uses it now. A machine that returns after 28 s gets the handover, and otherwise the leaving ones are dismissed 30 to 31 s after the crash |
+| `test_generation_changes.py` | One more generation was allowed | It stays, since replicas are rebuilt after T. Each change must have its expected reason |
+
+The released stolen-time test passed by its phase. On its seed both versions evict at the same simulated time, 2.65 s, but the fault now begins 0.04 s earlier, so 1.68 s became 1.72 s against a limit of 1.7 s.
+On 30 seeds without a join, both take up to 1.83 s, hence the new limit of three windows and a tick. After a join they take up to 2.06 s and 2.13 s from its end, because its duration raises the tolerance by up to a window.
+From the start of the fault that is up to 3.83 s and 4.14 s: a joiner enters later than at d4ffc713.
+
+With the new `run_id` after a retirement, six tests that required one id now expect a new one at exactly that point, and still no lower step: in `test_retirement.py`, `test_unattended_job.py`, `test_run_adoption.py`,
+and through `retire_all_voters` the three fault tests that retire every voter. The xfail of the retired voters became an ordinary test that checks the steps of each `run_id`, not of the URL.
+
+## The restored tests and the new `run_id`
+
+The [independent check of the promises](promise-check.md), which wrote none of these changes, compared them with d4ffc713 and with the tests from before them. The new forms passed: 203 simulated cases and 6 with real processes.
+So did the earlier forms of the five changed simulator files that it ran, on the new code. It also planted four faults in the renewal of the id, and the tests found each:
+no renewal (17 cases fail), a renewal after every retirement (5), none after accepted unknown saves (2), and one of five voters as a witness (4).
+
+| Test | Verdict |
+|---|---|
+| `test_retirement.py`, `test_unattended_job.py`, `test_run_adoption.py` | As strict: exact expectations of a documented change, with the same steps and ledgers. Each requires exactly one new id |
+| `validate.py`, and the three fault tests with `retire_all_voters` | As strict about steps, hashes and disks, whose checks still span the retirement. Slightly **weaker** about the id: it may change there, but need not. The three tests above and the simulator require the change |
+| `test_head_evidence.py`: 16 cases replace the xfail | **Weaker** than the xfail's unmet expectation, and accepted as a limit. That test still fails on the new code: one URL shows an older step, now under another id. The new cases are stricter than before for each id, and no longer check the publications of the returned voters against the later ones |
+| `test_deleted_runs.py` | As strict as at d4ffc713 about ids and steps, with all its cases. **Weaker** in liveness, by design: two of them now need an operator first, and assert that exact refusal |
+| Stolen time | Stricter about which machines are evicted, and in its 15 seeds. **Weaker** in time: 1.7 s holds only at a chosen phase of the window, and otherwise 1.85 s. After a join the 2.45 s count from its end, so the join's own delay has no limit here. Accepted, since d4ffc713 has the same dependence on the phase |
+| The loss of one of three zones | As strict: both generations must publish within 2 s. The one with all replicas may begin 3 s later, as the manual says |
+| `test_handover.py`, `test_generation_changes.py` | Stricter: only assertions and cases were added |
+| `planted_bugs.py`, `test_leader_memory.py`, `simulation/worker.py`, not listed | As strict: they follow moved code and a new message |
+
+## The last changes, from 20c8de82 to 8a606133
+
+A review that wrote none of them read the changes to the fault tests, the simulator and their support that the sections above omit or only name. **None is weaker.** The model check did not change.
+
+| Change | Verdict |
+|---|---|
+| `min-workers-ignored` patches three modules | As strict: they have exactly the five calls that `recovery.py` had before its split. The test still finds that one broken promise |
+| The simulated worker paces and cancels copies | As strict: a cancelled request stores nothing and is answered, whereas a real worker keeps what it had copied. The model is optimistic in three cases: pacing replaces a slow disk's delay, the end of pacing ends that delay too, and a second request replaces a pending one. With counters, none occurred in the tests with slow copies or in `test_paced_copies.py` |
+| `test_slow_copies_shorten_the_interval`, unchanged | It now has two cancelled copies, and fails narrowly if the simulated worker ignores them (12.015 s, against a limit of 12 s). The real worker obeys them. Its median is 11.04 s, and was 11.36 s. It limits only the median: the highest peak is 19.8 s, and was 21.1 s |
+| The helpers of `test_preemptible.py`; `rings.py`; `snapshots.py` | As strict: moved unchanged, a new callback, and a summary that counts its delete file |
+| `held-joins`; the tests of contention, paced copies, recurring crashes and a new leader's readers | Only additions. The planted change replaces the rule for holding a join, so its two tests check the effects of a hold; the simulator checks the rule |

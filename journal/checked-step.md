@@ -59,3 +59,47 @@ Twelve one-thread machines on 8 reserved cores, `small-step` at batch 4,096 with
 
 Planted wrong values in a pair's kept positions, tiles, pilot choice and pilot sums, and in the combined digests, fail the step and name the machine. [Two others passed](bugs/new-single-deciders-of-embedding-rows.md), and were fixed.
 900 bit flips with pairs published no wrong hash. 600 of them admitted arrays of any size, since an index table that is tiny in the test model is large in the weekly one. Nine of those got the damaged machine quarantined.
+
+## An independent test after the second task thread
+
+The test followed [early sums, the second task thread](hop-latency.md) and announced slices, on four commits from c0df56ad to c6a0ff6a. It ran the unchanged programs on one busy host, and found no bug.
+A review of the shared buffers, the order of the waves and the abort paths found none either.
+
+Each of 156 random jobs ran on a coordinator and 2 to 13 machines, with 139 kills, 90 pauses and 40 throttled machines in all. Each was compared with a one-worker ledger.
+No ledger differed, no check failed, no machine was blamed, and no run hung. One alarm came from the harness, which read the wrong field for an overflow's reason; that job passed after the correction.
+
+| Of those runs | Count |
+|---|---|
+| Numerics 1, 2 and 3 | 20, 45, 91 |
+| Also equal to the ledger of d4ffc713 | 40 |
+| Nine targets; sample weights; a dataset in an S3 server | 41; 70; 55 |
+| Ring, direct and flat ring | 77, 66, 13 |
+| Requested check mode `auto`, `overlapped` and `paired` | 45, 31, 80 |
+| Recomputed fraction 1, 0.3 and 0 | 107, 25, 24 |
+| Several workers on a machine | 52 |
+| Tasks on the second thread, according to their traces | 61 |
+| The same overflow as on one worker; of those, with the second thread | 9; 4 |
+
+The second thread needs more than three workers, four threads and about 4.3e9 forward products for each thread. A campaign of small jobs, or of up to three threads, never starts it.
+
+| Other check | Result |
+|---|---|
+| Bit flips in a worker's arrays, seeds 9101 to 9105: 400 with default options, 200 with pairs, and 50 for each check mode in a job that is large enough for the second thread | 448 harmless, 252 repaired, no stall, no wrong hash |
+| 55 random jobs of extreme shapes, with restarts | Equal ledgers and exit codes |
+| Three campaigns of overlapping faults, with 26 disk audits and 4,921 answered reads | No violation |
+| Nine targets with Muon, a pilot and constraints, on 1, 8 and 64 workers with two kills and a pause each, on two commits | One ledger, and the reference implementation reproduces its 200 steps. The six mean incidences are within 0.0031 of lifelines' |
+
+Mean steps in ms of small layouts, in alternation on 8 reserved cores of that host:
+
+| Workload, batch, workers x threads | d4ffc713 | 20c8de82 | After |
+|---|---|---|---|
+| `small-step`, 100, one worker | 9.5, 7.5, 7.6 | 6.8, 8.4, 5.4 | 7.3, 8.0, 6.8 |
+| `small-step`, 100, 4x1 | 12.7, 11.5, 9.9 | 8.7, 8.7, 10.3 | 9.9, 12.2; the third timed out |
+| The same later, in the opposite order | | 16.7, 23.3, 22.5 | 14.8, 25.4, 21.9 |
+| `small-step`, 262,144, 4x2 | 96, 115, 109 | 91, 94, 82 | 97, 95, 97 |
+| `tiny-batch`, 1x8 | 62, 56, 61 | 42, 34, 36 | 35, 35, 41 |
+| `tiny-batch`, 8x1 | 116, 118, 110 | 102, 95, 91 | 104, 97, 84 |
+| `dense`, 4,096, 1x8 | 161, 162, 169 | 136, 135, 136 | 138, 134, 141 |
+
+One commit's runs differ by up to 55%, so alternation cannot resolve 5%, and three rows looked 7 to 20% slower than 20c8de82. Those three and `tiny-batch` 1x8 then ran on both commits at the same time, under the same noise.
+In 12 such pairs the ratio of the mean steps was 0.95 to 1.05, and that of the processor times 0.97 to 1.02. An idle host was not available.

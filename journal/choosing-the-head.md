@@ -56,10 +56,11 @@ A block-device snapshot keeps the marker's change time. Waiting for B in the sec
 1. It is the job's first start, which must begin at step 0.
 2. Eight other machines have trained the job to step 74, the store was lost, and they are not yet connected.
 
-The machines need not be empty. If all eight voters are retired while they are down, and later return together to an empty store, the leader sees an ordinary restart with a new run directory.
-That is the same limit: the cluster has moved on, and nothing that knows it is reachable.
-
 Only a fact outside both could tell them apart. `--backup` is one. An option such as `--new-run` would be another, but a scheduler repeats the same command for a start and a restart.
+
+`test_step_does_not_move_back_without_any_evidence` keeps the second histories as expected failures.
+
+## Retired voters that return
 
 The return of retired voters was at first listed as a whole under these limits, which was too wide. A retired machine that is alive comes back at once, reaches a leader that knows better, and is refused.
 It then forgot that, and could vote for an empty store later. The fact had been there, and was not recorded.
@@ -72,4 +73,91 @@ It then forgot that, and could vote for an empty store later. The fact had been 
 
 With `--retire-after`, the machine gives up its disk id instead, and so is no voter of the old record any more.
 
+That left voters that never connect between their retirement and the loss of the store. We filed it under "a new run", and a review objected: a new run has a new `run_id`, and here step 60 went back to 20 under one.
+The leader that meets them really cannot tell two histories apart:
+
+1. Eight voters publish step 20. They and the coordinator go down, and its disk is lost. The eight return, and must continue.
+2. The same eight go down at step 20, and are retired. Others reach step 60 and go down, and the store is lost. The eight return.
+
+The wrong guess was that this leader has to decide. The one that retires them knows that it leaves no witness, and can record that.
+
+| Option | Verdict |
+|---|---|
+| A leader without a stored record always takes a new `run_id` | Right for an empty store, but not for an old one. It changes the id whenever a coordinator's disk is replaced, which is routine. |
+| Keep the id, and write the retirement to the backup first | Only with `--backup`. A leader with an empty store would also have to wait for the backup, which no start does now. |
+| A new id whenever fewer than a write quorum of the voters remain | Also covers an undetectably old store beside a read quorum of retired machines. But the usual `retire`, two of three or six of eight, would change the id, although a remaining voter reveals it to an empty store. The independent test requires one id there. |
+| **A new id when no voter remains, or one of five or more** | Chosen. |
+
+Every voter has stored each published record, so the retired ones continue the earlier id from its last step, and the later steps belong to an id that they never show. Behind one URL, that is the second limit: another run, while nothing
+that knows the current one is reachable. The first table rejected a new id for that reason, which was right only where a voter remains. From five voters on, one remaining disk may be lost too, so it is not enough.
+A proposal that already waits for the lost voters is dropped, since `retire` would let it through under the earlier id. Inactive runs share the voters, so their entries get a flag that renews their id when they resume.
+
+Our first version also renewed the id of a finished job. The test that replaces all machines during the export then saw the ids A, B, A, because the bundle had been begun under A. The retired voters know the last step, so that job keeps its id.
+`retire --accept-unknown-saves` was the one documented exception to promise 3. It now renews the id too, wherever the flag was needed, as d4ffc713 did for empty disks.
+
+The price: a job that loses all its voters changes its `run_id`, as one that resumes from a backup always did. An old store without a sign, beside retired machines that are a read quorum while two voters remain, is still the first limit.
+`test_retired_voters_without_a_witness_move_no_run_id_back` checks each id's steps for 2, 3 and 8 voters, with an empty and an old store.
 `test_step_does_not_move_back_without_any_evidence` keeps the second histories as expected failures.
+
+## Each rule of a new term, with its reason and an example
+
+### Changing the voters
+
+A record that changes the voters is stored by all new voters, and also by a write quorum of the old ones. Otherwise a later leader could
+hear only old voters, and never learn of the change.
+
+Example: the voters change from A, B, C to C, D, E. C, D and E store the record. Two of A, B, C must store it, so A or B does too.
+
+### Starting a term
+
+1. The new leader asks the machines for their newest record, and for the epoch that they have promised.
+2. Once a read quorum has answered, it writes a higher epoch to the control store, so that no epoch is used twice.
+3. It collects promises of that epoch until it has a read quorum of the newest record's voters. If an answer has a newer record with other voters, it
+   waits for a read quorum of those.
+4. It commits the newest record again in its own epoch. Only then does it answer readers.
+
+Example: after the change above, a new leader knows only the voters A, B, C, and hears A and B. One of them has the record of the change, so
+the leader also waits for two of C, D, E.
+
+`choose_head` in `cluster/consensus/head.py` makes this decision. These cases change whom it waits for:
+
+- **The newest record may not have been published.** The previous leader may have abandoned that change of voters, and published later saves on the old
+  ones. So the new leader also waits for a read quorum of the old voters, and for one of the voters of the newest record that is known to be published. It
+  ignores a record that contradicts a published one.
+
+  Example: a leader begins the change from A, B, C to C, D, E, but only D and E store the record. It abandons the change, and publishes further saves
+  on A and B. A new leader that heard only D and E would miss those saves, so it also waits for two of A, B, C.
+- **The control store has no record.** The leader waits for all voters, or for `retire`. Otherwise its read quorum could consist of retired machines or, with fewer than five voters, rest on a restored disk.
+
+  Example: C leaves at step 70, and A and B go on to step 386. Then A is restored from a backup of step 70, and the store is lost. A and C are a majority, and
+  both report step 70. The leader waits for B, and answers 386.
+- **The control store may be old.** It then counts as having no record. A machine with a later record or epoch shows that, and so does a coordinator's directory
+  that was copied or restored file by file: the SQLite store has the name and change time of a marker file.
+  `chown` and `chmod` of either file have the same effect, until the next publication.
+- **A voter's directory was copied or restored.** Its own marker shows that. With fewer than five voters, the leader waits for all of them.
+- **Two or more voters that were a write quorum have empty disks, and the store has no record.** They may have saved later steps with other machines, so the leader waits for `retire --accept-unknown-saves`, which retires only their old disks.
+  A bundle or backup resumes without that, under a new `run_id`.
+- **One of two voters has an empty or restored disk, and the store has no record.** Unless a machine has a record with more voters, the leader waits. That voter alone may have admitted other machines, which saved later steps. Start every machine that
+  may have run, and retire the voter with `--accept-unknown-saves`. `train` needs nothing, and neither does a cluster whose directories were all copied.
+  So if the voter was only moved, or its files got another owner, run `touch history/*.marker` in the other's data directory instead, and restart that worker.
+- **Zones leave fewer than five voters, and one is absent.** The record also names up to five machines of each zone. The leader waits until the absent ones are all in one zone,
+  or a read quorum of them has answered. So with three zones of two machines, it starts without a whole zone, but not without a voter and a machine of another zone.
+- **A machine has reported a run of this job.** No new run begins while that machine switches back or restarts. If it is lost, restart the coordinator.
+- **The backup has a later step.** A `coordinator` reads the newest record of `--backup` at the start of each term, for up to 2 s. If neither the store nor a machine has
+  reached it, the leader waits for that record's voters, and recomputes what they lack. Empty machines then start no new run: resume from the backup, give
+  another `--backup`, or retire those voters with `--accept-unknown-saves`.
+- **A voter returns with an empty or damaged history.** It gets a new disk id, and does not count toward a read quorum, because it may have forgotten a record.
+  But once every voter has answered, with its old disk or a new one, waiting cannot help. Except in the cases above, the leader then proceeds with what they know.
+
+### Answering a reader
+
+A leader that was paused may have been replaced without knowing it. That can happen with SQLite too, if a second coordinator starts with its own store.
+So after each read request arrives, the leader asks the voters to confirm that they have promised no higher epoch. A successor has the promises of
+a read quorum, so too few voters would confirm.
+
+Example: the leader is paused at step 314, and its successor publishes step 1142. The first leader resumes, gets no confirmation, and answers
+`saved_step: null` instead of 314.
+
+The leader waits for confirmations for at most 0.7 s, or 0.14T if that is longer. If a lost voter prevents them, it writes a record without that voter.
+Voters that left a stopped or paused job after SIGTERM stay. The leader then also writes to etcd under its lease, and needs only the default number of confirmations.
+A finished or failed job needs no confirmation, because its head cannot move.

@@ -51,3 +51,16 @@ either, if the list is ignored, and if a promise binds only one run.
 - No vote moves without a leader, as for the current run.
 - If a voter of R is lost before the adoption, R keeps its old voters until that one is retired. The second protocol moved the other votes singly. The status names the machine. Until then, the other voters of an unexported R exit with 6.
 - A machine that arrives with a higher epoch from another run costs one change of term.
+
+## What adoption and a return need
+
+Each leader *adopts* an inactive run under the rules of a term without a stored record: all its voters have promised, or are retired. That is an ordinary change of voters, after which the run has the voters of
+the current record. The current job never waits for an adoption; its status names the machines that an unexported run lacks. Until then, that run's voters exit with 6 after SIGTERM.
+If the other voters are no read quorum, the status asks for `retire --accept-unknown-saves`, which keeps a named machine that has a new disk.
+
+| A coordinator returns to a run that is | It needs |
+|---|---|
+| Adopted | The voters of the newest record that lists it, and a copy of its ledger. From an older copy, it first recomputes the listed head. |
+| Not adopted | The run's own last voters |
+| Listed, without a copy on a connected machine | Those voters and the machines that had the copies, before a new run may begin |
+| Deleted | Nothing for a new run. From a stale copy, it first recomputes the tombstone's step. |

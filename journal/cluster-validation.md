@@ -28,7 +28,7 @@ of 10,000 steps. So the interval is the smallest divisor of the default archive 
 A child process evaluates, by URL like any reader, for the [same reasons as the export](unattended-coordinator.md). It lives as long as the coordinator, so the rows are encoded once. The command itself checks only the first
 250,000 rows, and a restarted coordinator none, since the workers wait for it at the next archive.
 
-The export of `--output` runs beside the last validation, and waits only before it copies the event log. The last backup may have copied that log already, so the validator writes it again.
+The export of `--output` runs beside the last validation, and waits only before it copies the event log. The last backup may have copied that log already, so the validator writes it again, [as part of that backup](bugs/validation-results-miss-the-backup.md).
 
 A replay in parallel intervals has no run to read from, so `--validate` selects one ring. An auditor who needs the speed can `evaluate BUNDLE --step S` for each checkpoint instead, because the replay compares them all.
 
@@ -51,3 +51,17 @@ it should leave the cores to training and let validation fall behind; that case 
 
 The log loss is summed in floating point from a histogram of exact logits. Its last bits can differ between processors, which could reorder two steps whose losses agree to 15 digits.
 The rows are scored on one machine, so tens of millions of them delay the end of the job.
+
+## The behavior that resulted
+
+| Subject | Behavior |
+|---|---|
+| Steps | At most 16: the last step, and the multiples of an interval. That is `steps / 16`, rounded up, and below 1,000 further to a divisor of 1,000. The step at which a job is stopped also counts, until the job resumes. |
+| Checkpoints | Each of these steps is an archive, whatever `--archive-interval` is. So the disks, the backup and the bundle need room for them. A job of over 8,000 steps has them by default. A step that was saved without `--validate` counts only if it is an archive. |
+| Results | The status and `/metrics` have the last and the best step. The event `validation` has all metrics of each step, and the report plots them. |
+| The end | The state stays `running` until the last step is validated. Workers exit only then, and the bundle of `--output` has all results. SIGTERM to the coordinator does not wait. |
+| `--step best` | Of a running coordinator, it waits for the steps that are saved by then. Of a run directory, backup or bundle, it reads the event log. A bundle is exported only whole, so export the best step from the run or its backup. A source that lacks the job's last step has the best step so far, with a warning. |
+| Restarts | A leader evaluates what its own event log lacks. Give every coordinator the same rows; other rows begin the comparison anew. |
+| Replay | `coordinator BUNDLE --validate` finds the same best step. It replays from start to end, not in parallel intervals. |
+| Bad input | The first 250,000 rows are checked before the start, with exit code 2, except in a restart of `coordinator`. A later failure is in `validation_error`, and is retried while training goes on. If it outlasts the job, the exit code is 5, `--step best` is refused, and `--output` is not written: repeat the command with readable rows, or without `--validate`. |
+| Resources | The coordinator's host needs about a byte of memory for each parameter, and room for the encoded rows in `$TMPDIR`. It downloads each of these checkpoints once. |

@@ -66,3 +66,19 @@ A job of 1,250 steps has two intervals by default. More archives would allow 16 
 
 So the ring stays the default, and so does the archive interval. But the ring needs its whole share cached: with blocks of 16, 5% uncached would cost 1.5 s of requests in each step, and the default cache is half of the free disk.
 The rest of a share therefore stays in memory, up to a third of it. Taking more of the disk would have competed with the saves.
+
+## The audit at full size, before it ran
+
+The audit had run only with 4 million rows. Its code was read for what changes at 2 billion, and those paths were run with 8 million rows, four machines and Dask. 1.1 million erasures forced the bitmap, which starts at a million ranges,
+and patched constants forced its compressed copy and shards in memory. The verdict was `complete`, and no bug was found.
+
+| Worry | Finding |
+|---|---|
+| `rebuild` sends the bitmap of 250 MB with each task | It is pickled once for each of three stages. Each Dask process keeps two copies |
+| `rebuild` is slower than `prepare` | 54 s of scanning and encoding against 50, in one run each |
+| Its client reads all keys for the job's excluded week | The bounds of the blocks apply to a stored range too |
+| A share of up to 15 GB does not fit | It fits half of 22 GB of disk and a third of the available memory, narrowly if idle Dask workers keep their 6 to 9 GB. A few shards too many cost a request each in four steps |
+| Second copies fill the disk | A cache above a quarter of the free space makes none |
+| Saves and spare copies slow the replay | Computed: about 4% of the links' time. They stay, since they bound what a failure costs |
+
+`benchmarks.whole_week` now runs `verify` during `rebuild`, which saves the download of 7 GB, by calculation 45 s. The replay still verifies the bundle again before its first step, since it may have been replaced.

@@ -46,3 +46,29 @@ It runs the real `Leader` against simulated workers, disks, links and clock, at 
 | 5973 (1 in 6,000) | **A stale read.** A paused leader woke up and confirmed its epoch with 2 of 3 machines: one that the new leader had not reached, and one whose disk had been rolled back to before its promise. | Confirmation shares two members with every read quorum. |
 
 The first 200 histories all passed, which says how little 200 histories show.
+
+## The response to each fault, with its timeouts
+
+| Fault | Response |
+|---|---|
+| A worker exits | Its closed socket ends the generation. The next one starts at once from the state in memory, so at most the step in flight is lost. Lost replicas are rebuilt while it trains. If the others do not suffice, the coordinator first waits up to T/10 for the worker's restart. |
+| A machine receives SIGTERM | It hands over its vote, chunks and checkpoints before it exits. |
+| A worker is paused or cut off | The step is repeated without it after the suspicion timeout. After T, it is treated as if it had exited. Heartbeats continue during a computation, so a long step is not taken for a failure. A worker process that has been stopped for T is killed and restarted if its machine waits for it: for a lock, for the switch to the next job, or after SIGTERM. |
+| A machine hangs, has errors or is slow; a link is silent for T; a disk is full or stuck | The link is rerouted, or the machine is quarantined; see gray-failures.md. |
+| A disk is slow | Saves wait for the two fastest holders of each chunk, and a slow voter is replaced. |
+| Two generations abandon a save, and none is published in between | Later generations publish the step from which they start before they train, so that abandoned saves do not fill the disks. Once its leader has published a record, every generation also begins by deleting the saves after the recorded step. |
+| A member of a generation has bad data | The machine is quarantined, and the job pauses if it needs the machine. If a second one has bad data before the next save, the job fails with exit code 2. |
+| A read of the dataset fails, as with `EIO` or `ESTALE` | The machine is quarantined, and tries again. The job may pause, but does not fail. |
+| Workers join | They pass a probation while training runs. |
+| Fewer than `--min-workers` workers or two machines | The job pauses, says why, and resumes by itself. |
+| Every holder of a chunk of an unsaved step is absent, as after a partition of the leader | The leader waits until no worker has connected or left for T/2, and at most 2T. If they are still absent, the job resumes from the saved step. |
+| Every copy of a chunk is unavailable | The job recomputes it. The saved step stays where it is. |
+| The leader is lost | Training goes on without saves. The next leader finds the head and takes the running generation over; if workers or options have changed, it starts a new one from memory. That happens T/10 after the last worker has connected, or T/2 if those lack a chunk or are too few. |
+| The leader is overloaded or paused | Nobody is evicted: time in which the leader did not run does not count, and when most of 32 or more workers fall silent together, it waits 4T. A worker keeps a silent connection until it has a better one. |
+| The leader reaches too few machines, or none that has the ledger, for 3T | With etcd, it resigns, so that another coordinator can try. |
+| Some machines reach only a follower for T | The leader resigns if the job is paused without them, or if it lacks a write quorum or, after the end, a chunk for `export`. It leads for at least 3T first. |
+| A machine cannot read its ledger or job (EIO) | It keeps its vote, and gets both files with the next record. If it cannot read `history/state.json`, it stays out until it can, or until it gets an empty directory. |
+| A second machine has the same name, or is a clone with the same disk id | It waits until the first has gone, and the status says that the name is taken. |
+| A machine has the disk id of a connected one, and another name | It waits until the first has gone. It is refused as a copy if the first still answers after T. |
+| An integrity check fails, holders disagree, or memory does not match its hash | The job resumes from the saved step. A holder that two others outvote is blamed. |
+| A recomputed step differs from the ledger | It is computed again. If it differs in the same way, the job fails with exit code 4. Nothing is overwritten. |

@@ -25,3 +25,9 @@ Coverage of the 95% intervals in 2,000 trials with the generator of tests/audit/
 
 The manifest's ranges looked sufficient, but `--preprocessing` copies them from the first week. So `prepare` measures each dataset's own. The lineage hid every
 partition's value, because it is a key. It now keeps one if both its name and its value are those of a period, and the name is not that of a birth date.
+
+## Coverage of the intervals
+
+The intervals are paired, and use the normal approximation: DeLong's variance for the AUC, and that of the rows' differences for the others.
+In simulations of 200 to 2,000 rows they covered the true difference in 94% to 95% of the trials, and 97% for the KS statistic. They assume independent rows, so
+several rows of one borrower make them too narrow. They do not cover the variation between training seeds, and of 20 segments about one excludes 0 by chance.

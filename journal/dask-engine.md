@@ -91,3 +91,9 @@ Sleeping tasks on 8 hosts of 3 workers, of which one host is six times slower; w
 The rows of a group that two tasks share still pass through the client: by calculation 0.5 GB of 210 at 2,000 tasks. So does the bitmap of 250 MB.
 A `rebuild` checks a job's own exclusions on the client. The encode tasks match the exclusions again, which is an eighth of their time.
 The client digests 2 million erasures on one thread, in 3 s, and the commit lists the output four times.
+
+## When a task is repeated
+
+Lost or silent worker: Its tasks are repeated, a silent one's after 10 s without progress or three times the median task. A task that kills four workers, or 120 s without a worker, ends the command with code 1.
+
+Slow machine: From 16 workers on, the last quarter of a stage's running tasks get a copy on an idle worker once they are late, and so read their input again. Small stages run on the fastest machines.

@@ -65,3 +65,29 @@ levels here too; groups of 4 would have three between 64 machines instead of fou
 - Branch-free merges of the requests. A level costs 1.8 ms at 4,096 samples, of which the merge is 0.5 ms and three lookups 0.5 ms. That is under 1% of a
   step on 16 machines of 2 cores.
 - Rows in the dense frames. It would save most of the 22 frames, but ties the rows to the dense routes and waves.
+
+## When rows are fetched, and how they are checked
+
+| Cluster | What travels back | Tables in a worker's memory |
+|---|---|---|
+| Every worker holds every chunk | All totals | A copy |
+| One computing worker, or slices above 49,152 samples that run forward | All changed rows | A copy |
+| At most 2^24 table values, with at most 4 computing workers or 4,096 keys a step | All changed rows | A copy |
+| Any other | The rows that the worker's next slice needs | Only those rows |
+
+Each request says how many workers need a row. An owner passes the requests on with its totals, and the first replica rounds the same rows and weights each one's checksum by that count.
+If no step is recomputed, the owner does so itself. The total must
+equal the sum of the checksums of the rows that all workers received. Otherwise the step that has read them is discarded.
+
+| Frame | Payload |
+|---|---|
+| Rows | The u64 row count, the u64 size of the packed gaps between rows, those gaps, and the packed values. Rows whose differences are all zero are left out. |
+| Sums with requests | The u64 size of the sums, the sums as rows, and the requests as rows with one value, their count |
+| Fetched rows | The int8 values alone, in the order of the request |
+
+### Checking the weights
+
+| When | Check | On a difference |
+|---|---|---|
+| A generation starts | Each worker compares every chunk of its copy with the holders' state. | The workers that differ receive those chunks. |
+| A save | All workers compare a checksum of the memory that has their dense weights. One worker compares each dense chunk with the state, and all compare their copies of the tables. | The steps since the last save are discarded, because their gradients may be wrong. |

@@ -446,3 +446,55 @@ from step 0 for 233 and 270 s, although a backup existed, and reached the refere
 
 Replacing a destroyed machine with a new one, on real machines; and failure costs,
 which are a benchmark. Sums of worst-case operands need the kernels' interface and are tested there.
+
+## The scenarios of release 0.2, and all that they do not check
+
+| File | Faults |
+|---|---|
+| `test_determinism.py` | A 5M model on 1 to 64 workers, threads, back ends and ring shapes; fewer samples than workers; restarts |
+| `test_failpoints.py` | A worker killed at each ring hop, and killed or paused in each phase of a save and a recovery; a leader killed while publishing; a flat ring of 512 |
+| `test_threaded_workers.py` | Workers of two or three threads, with and without holder-only peers, killed and paused in each phase of a step and at random times, under processor load. No generation may end in a checksum error or an exception. |
+| `test_integrity.py` | Flipped bits, a core with rare errors, one that breaks, a step that differs from the ledger once; recomputation through kills |
+| `test_recurring_faults.py` | Bit flips and a wrong loss that recur in every restarted worker |
+| `test_constant_tables.py`, `test_damaged_row_checker.py` | Errors that no checksum covers, such as a flipped bit in a kernel's table or in a checker |
+| `test_paired_machines.py` | Pairs that form anew after each change, also with an odd machine; a faulty core in a pair |
+| `test_edits.py`, `test_event_logs.py` | Edits of a job under random faults; the events of several coordinators |
+| `test_handover_timeout.py` | SIGTERM while a needed machine has crashed and does not return |
+| `test_crashes.py` | Lost holders, a lost majority, every machine replaced, total outage, pause and resume, SIGTERM, a late exclusion, a retired data directory |
+| `test_correlated_failures.py` | A destroyed zone, all holders of a chunk, half of the machines replaced after SIGTERM, an abandoned save |
+| `test_attempts.py` | A worker that is suspected in each phase of a step, and returns with its old frames; a worker killed or paused in each phase of a repeated step and of a switch |
+| `test_membership.py`, `test_probation.py` | Saves while replicas are rebuilt; a worker killed or paused in each phase of a preparation; joiners without memory, file descriptors or a reachable address |
+| `test_partitions.py` | Paused machines and leaders; full, one-way and single-link partitions |
+| `test_disk_faults.py` | Power loss, full disk, stuck fsync, corrupt files; machines, SQLite and etcd back with an empty or old disk |
+| `test_voters.py` | Two SQLite coordinators; an old disk with a lost store; a paused coordinator; a blocked disk; power loss while two holders cannot sync; all 15 voters and the store lost |
+| `test_durable_commands.py` | `stop` and `retire` without a quorum, and among random faults; a restored coordinator directory; a backup that is ahead; slow readers and readers of a paused job |
+| `test_many_machines.py` | 20 machines, both numerics versions, factor exchange and fetched rows: overlapping faults on voters and leaders, old and empty disks, total outages with audits; all voters lost in waves or at once |
+| `test_local_worker_faults.py` | One worker killed or paused while the others of its machine continue |
+| `test_object_store_faults.py` | Crashes, pauses and damaged shard caches while the object store is down or throttles; flipped bits in prefetched pages |
+| `test_mixed_faults.py` | With the commands as readers, on both numerics versions: three zones through a partition, a power loss, a destroyed zone, bit flips, SIGTERM and a total loss with a backup; dataset and backup in a failing object store; faults during handovers, during a switch to the next job, during a parallel replay, and while the next forward pass overlaps the collective |
+| `test_gray_failures.py` | Blocked threads and datasets, an omitted frame, resource limits, a crash loop, a refused port, a machine that runs a tenth of the time, a capped link |
+| `test_wrong_values.py` | Altered data, a bit flip in memory, a recomputed step that differs |
+| `test_overflow.py` | An unprovable bound, a run-time overflow, a batch of 2,097,152 |
+| `test_bad_peers.py` | Missing or foreign credentials, malformed and oversized frames, another run's disk |
+| `test_40000_steps.py` | Five epochs with overlapping exclusions, each step against a plain filtered list |
+| `test_random_faults.py` | Seeded sequences of overlapping faults; signals to single workers while large tables move |
+| `test_planted_bugs.py`, `test_validate.py`, `test_backup_audit.py` | The checker itself: eight bugs patched into the product, and defective records and backups, each of which it must report |
+
+- Disks are audited when a scenario stops its machines, not at every published step.
+- Audits cover the copies of archives and of the runs in `runs/` only in scenarios with a handover. The parallel replay has no audit.
+- The moments are compared with their manifest, not with the reference. Wrong ones show only in the hashes of later steps.
+- That a machine with an old or empty disk catches up before it votes is visible only as `MONOTONIC_HEAD`.
+- `PAUSE_OR_REFUSE` trusts the counts in the status. Only single scenarios require that the head stays while the job is paused, or that a
+  recovery starts from the saved step and not from an older checkpoint.
+- ext4 commits earlier renames with any fsync, so the power losses rarely expose a missing directory fsync.
+- Clock skew, random packet loss and a capped disk need real machines.
+- The audit ignores the chunks of a disk whose history is damaged, so it can report too few copies there.
+- `PAUSE_OR_REFUSE` also reports the other documented failures, such as an altered dataset. Their scenarios check the exit code themselves.
+- A reader that fails breaks no promise. The report counts the commands that returned a step.
+- Durations are measured, not asserted.
+- The model check does not cover the recomputation of a ledger that was lost with all voters. The simulator and
+  `test_many_machines.py` do.
+- That a new leader takes over the running generation, and that a leader waits for the holders of an
+  unsaved step, is asserted only in `tests/simulation/`.
+- Kernels have no failpoints. Only signals at random times interrupt a batch of chunks.
+- A worker's error that a recovery repairs breaks no promise, and most scenarios do not notice it.

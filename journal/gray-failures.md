@@ -91,3 +91,62 @@ equal the fault-free job's (448 to 547 entries). One healthy machine retransmitt
 
 The capped disk is found only during a save, and steps did not wait for it meanwhile. Its eviction is a loss between archives, and larger than
 assumed: steps on 15 machines took 11 to 25% longer than on 16, not 7%. The cause of that was not examined.
+
+## The resulting detectors, with their reasons
+
+| Symptom | Kind | `reason` of the `quarantined` event |
+|---|---|---|
+| A training thread neither computes nor waits for others for 3T. After 60T the worker restarts itself. | `hung` | its training thread is blocked |
+| It computes, but finishes nothing for 10 recent steps, and at least 6T | `hung` | its training thread makes no progress |
+| A read or a write hangs for 3T | `hung` | a disk operation makes no progress |
+| No file descriptor is free | `hung` | it has no free file descriptors |
+| A failed disk, a damaged history, bad data, or a failed probation | `unusable` | its disk failed ..., it failed its probation ... |
+| An unexpected exception, such as `MemoryError` | `error` | it failed with ... |
+| A member crashes or is silent for T, or a joiner is lost. A worker whose event loop is blocked is silent, and restarts itself after 6T. | `flapping` | it was lost repeatedly ... |
+| All workers wait for each other for three link timeouts. A new generation starts, and the machine that has not sent the earliest frame is logged as `stalled`. | `late_sender` | it did not send a frame ... |
+| Two links of one machine are silent or refuse | `broken_links` | its link to ... is broken |
+| A processor or a link is slow | `slow` | it runs only ..., its links delay ... |
+| A failed integrity check | `wrong_result` | it was blamed for ... |
+
+### When no machine is to blame
+
+| Case | Response |
+|---|---|
+| A worker waits for the object store, or more than half of the machines hang | Nobody is quarantined. After T the state is `paused`, and `reason` names the waiting machines. |
+| The disks of more than half of the machines hang | The same, after 3T at the latest. Disks that hang in turn are each quarantined, and so are those of one zone if two machines are outside it. |
+| A machine cannot read the object store, although its peers can | It is quarantined. While steps wait for the store, joiners are admitted at once, since they may have the pages. |
+| More than half of the machines have errors | The cause is taken to be the job. It fails after 8 generations without a saved step. |
+| `train` cannot do without the machine that has the error | The same, because no other machine can join. A `coordinator` pauses instead. |
+| A step is long | No deadline applies to a thread that computes, until 10 recent steps have passed. |
+
+`stop` returns in all these cases. It saves the state in memory if two machines can, even below `--min-workers`. If they make no
+progress for 6T, the job stops at the saved step.
+
+### Slow machines
+
+Slices already follow speed, which covers processors that differ by several times. An *eviction*, a quarantine of the kind `slow`,
+is for delays that a smaller slice cannot remove. Machines hold different shares of the state, so a machine that works longer than the others
+need not be slow. A machine is a *suspect* if it is at least 4 times worse than the median in one of these:
+
+| Measure | How a worker takes it |
+|---|---|
+| Time suspended, if that is over half of the time | How late a timer fires, or the hypervisor's steal time |
+| Processor time per second of work | The process's clock; it also shows a slow dataset |
+| Waiting for frames that were already sent, in total and per byte | Each frame has its send time. A link's smallest delay is subtracted. Links within one host do not count. |
+
+If all machines are slow, so is the median, and there is no suspect. The leader compares the machines once per *window* of three heartbeats (0.6T):
+
+1. A machine that is a suspect in three consecutive windows, which must span at least two steps, is listed in `slow_machines`.
+2. If the job would be at least 1.25 times as fast without it, the time lost in each window adds to its blame.
+3. It is evicted once it has cost as much time as its eviction and its return will.
+
+Example: one of 16 machines is suspended 60% of the time, so the job runs at 40% of its speed. Without that machine it would run at 15/16, so the machine is evicted. If a second
+machine is suspended 55% of the time, evicting only the first gains too little, so both are evicted or neither.
+
+| Limit | Reason |
+|---|---|
+| Two machines and `--min-workers` always remain. An eviction ends when the job would otherwise pause. | Slow is better than stopped. |
+| At most one machine in 8 is out for being slow, or one. | A wrong measurement cannot empty the cluster. |
+| Links are not judged while chunks are prefetched. | That traffic fills healthy links. |
+
+An evicted machine stays out while its heartbeats show it suspended for over half of the time. No other speed is measured before its return.

@@ -63,3 +63,31 @@ now send to different relays; they all used the first.
 - Tiles do not follow the forward waves. A machine's rectangle lies in one layer, and one in each wave would need more factor columns.
 - Three near ties changed at batch 65,536, and were not timed: 16 machines from groups of 4 to 8, 64 machines of 8 workers from 8 to 32, and 512 from 36 to 64. The model puts each pair within 4%.
 - On one host, the layers are now dropped in the order of their factor columns per weight. That changed about 20 of 320 choices over five models, by at most 1.5 ms of modelled time for the worse.
+
+## The sizes that the cost model chooses
+
+Larger groups send fewer sums and more factors, and the factors must arrive before any tile is summed.
+`step/factors/tiling.py` picks the size, and the layers, with the shortest step. It prices each phase by its busiest machine
+(135 MB/s each way) or its busiest link (40 MB/s), whichever takes longer, and adds frames, hops and processor time. Without
+factor exchange the next forward pass hides much of the collective, so large slices use none.
+Pairs are groups of two that run the same slice, and so need no factors. Machines in a group for the weekly model, in numerics version 3 with default options:
+
+| Machines x (workers x threads) | Batch 65,536 | 262,144 | 1,048,576 | 2,097,152 |
+|---|---|---|---|---|
+| 5 x (1 x 8) | 5 | No exchange | No exchange | No exchange |
+| 16 x (1 x 8) | 8 | Pairs | Pairs | No exchange |
+| 64 x (1 x 8) | 16 | 8 | Pairs | Pairs |
+| 64 x (8 x 1) | 32 | 8 | 1: only a machine's workers | 1 |
+| 512 x (1 x 1) | 64 | About 36 | 8 | 8 |
+
+- A machine's tiles form about a square, which needs the fewest columns.
+- Groups differ in size by at most one machine, and each divides the tiles among its own machines. The exception is when most groups have the
+  smaller size, and that is at least 8. The larger groups then divide the tiles as the smaller ones do, and their last machine has none.
+- `tests/step/test_traffic.py` counts the bytes of every machine and link from the routes of 2 to 70 machines at four batch sizes.
+  At the rates above, one more machine never makes a step 10% longer. The rates are constants, and not measured on your network.
+- Slices can have any size, also zero. Tiles are shared evenly and do not follow a machine's speed.
+- Factors cross the network once for each machine. `collective/factor_routes.py` describes the relays that keep frames few.
+
+With a single computing worker, which is the default of `train`, the other holders get its factors
+instead of its totals for each layer where that is cheaper. They compute the same totals themselves. For
+21.5M weights at batch 100, that is under 1 MB a step instead of tens of MB. Large batches send totals.

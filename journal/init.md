@@ -34,3 +34,18 @@ paid the cluster's fixed cost. Four times the batch has the same AUC (.8515).
 Settings were chosen on training rows. After the first run on test rows, two things changed: the move that sets `input_epsilon`, by
 cross-validation on the two datasets that trailed most (test AUC: grants .9474 to .9508, Caravan .7335 to .7231), and the
 batch of large datasets, for speed. docs/reference/model-quality.md marks the datasets that took no part in any choice.
+
+## The search that resulted
+
+The batch, the steps and the layers follow from the number of records and columns. A small dataset also needs
+the right regularization, which depends on how noisy its label is. So below 500,000 records, `init`
+cross-validates up to 20 settings on the dataset's own records, changing one at a time. It keeps a change
+that lowers `log loss * (1 - AUC)`. That takes up to about 90 s of one core; wide or long trials count as several.
+With more than 32 columns it runs up to 30 trials, in about 140 s, and they also select columns. With more than 100 it does so for any number of
+records, up to 1 GiB at one byte for each numeric value and four for each key. At last it trains
+the chosen job once, and takes the next best trial if that job's AUC on its own records is 0.02 below the validation AUC.
+
+A network fits noise in every useless column, so among hundreds of weak ones a selection gains 0.01 AUC or more on a small dataset.
+`init` ranks the columns by their gain in 60 small boosted trees, and its trials choose how many to keep. Each fold ranks without its validation
+records. The trials start from 16 columns, and keep all columns only if that gains more than the noise of their scores. From 500,000 records on, a dataset of at most 100
+columns needs `--trials N`. Above 1 GiB there are no trials: run `init` on a sample of nearly that size, and copy its `columns` into the large job.

@@ -41,3 +41,15 @@ Each range is still downloaded twice in these cases:
 - The model's columns are less than half of the file, so that this is cheaper.
 - Several tasks share the file, as from 128 MiB before compression. None of them has all the bytes of the ETag.
 - The input is scored in one pass, or its part size is unusual.
+
+## What each transfer checks
+
+| Subject | Behavior |
+|---|---|
+| Versions | Every read names the ETag that the object had when it was listed. If it is replaced meanwhile, the command exits with code 2. |
+| Damage in transit | Each range is downloaded until two copies agree, which doubles the traffic. A dataset's records, and a bundle's model, checkpoints and vocabularies, are downloaded once, and again if they differ from their hash. A gateway's own page counts as an outage, also with status 200. |
+| Inputs of `prepare` | A prefix is listed once, and Parquet is read a row group at a time. Each of the two passes downloads an object once, and their checksums are compared; after a difference in the first, the command starts again. An object over 512 MiB may be downloaded a third time, for its SHA-256. A task caches up to 512 MiB in `TMPDIR`. An empty object with a directory's name is ignored. |
+| Outputs | Written to `TMPDIR`, which needs room for them, or for a dataset only for the parts of the running tasks. The `export` of a run streams each file of 16 MiB or more without a local copy. They are then uploaded in 8 parts at a time, streamed from disk. An object can have up to 5 TB. A failed upload is aborted. Each object whose ETag is not its MD5 is read back, and uploaded again if it differs. |
+| Interrupted output | A dataset's manifest or a bundle's `SHA256SUMS` goes last, so no reader accepts it. Run the command again: it replaces the leftovers, and `prepare` resumes from its last checkpoint. |
+| Two writers of one prefix | The command whose upload starts later takes the prefix over, unless it is complete. Each object names its command in the metadata `exactring-writer`. The other exits with code 2. Its delayed requests are refused by `If-Match` and `If-None-Match`; on a store without these conditions they can still damage the output, which readers then refuse. |
+| Killed process | It cannot abort its upload. Give the bucket a lifecycle rule with `AbortIncompleteMultipartUpload`. |

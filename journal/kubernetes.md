@@ -54,3 +54,44 @@ No container runtime was available, so a kubelet was not tried. Rendering the te
   Only a zone that stays down needs `--retire-after`.
 - The first run hung because CoreDNS's `hosts` plugin answers for the whole server block, before `kubernetes`.
 - An upgrade after the scale-down was expected to conflict on `spec.replicas` under Helm 4's server-side apply. It did not, and the second test keeps that checked.
+
+## The objects, probes, targets and tests that resulted
+
+| Object | Purpose |
+|---|---|
+| Job `RELEASE-coordinator-REVISION`, a volume, a headless Service | The coordinator. The Job is complete when the bundle is. |
+| A StatefulSet for each zone | Stable workers, each with a volume. A disruption budget allows one eviction at a time. |
+| A Deployment for each zone | Preemptible workers on an `emptyDir`. Any number may be evicted at once. |
+| Job `RELEASE-scale-down-REVISION`, and its Role | Scales the workers to 0 when the coordinator's Job has completed or failed. It may only read that Job, and scale those objects. |
+
+| Probe | Check |
+|---|---|
+| Coordinator, start-up | Its port opens within 30 minutes. |
+| Coordinator, liveness | `/healthz`, with the client certificate. Two minutes of failures end the pod. |
+| Worker, readiness | Its port is open. That counts for the disruption budget, and does not mean that it trains. |
+
+| Target | Processors |
+|---|---|
+| AVX-512 with VNNI and VBMI2, for AMD and for Intel | Zen 4 and later; Ice Lake and later |
+| AVX-512 with VNNI | Cascade Lake |
+| AVX2, with and without SHA | Zen 1 to 3; Haswell to Skylake |
+| Generic | All others. It is the only target of an image for another architecture. |
+
+### What was tested
+
+`pytest tests/deploy -m slow` needs root and the programs that `.ci/run` installs. It uses Helm 4.2, the API server, controller manager and scheduler of Kubernetes 1.34, and CoreDNS, with RBAC and the `restricted` standard enforced.
+A test program stands in for the kubelets and the volume provisioner. It runs each pod's command, variables, mounts and probes, as read from the API server, as user 10001 without capabilities, on a read-only root, in its own PID, mount and network namespaces.
+
+One test, with `--validate` and an object store, goes from `helm install` to a verified signed bundle with the ledger of one worker, and no running pod, through these faults:
+
+1. DNS starts after the pods.
+2. A stable and a preemptible worker are evicted, and the budget refuses a second stable one. Every new pod has a new address.
+3. The coordinator's pod is deleted.
+4. The coordinator and all workers vanish, the workers with their volumes, and one zone stays down.
+
+Another installs a bad job file, and upgrades to a good one, on a shared volume.
+
+Those tests use the host's installation. `tests/support/deploy/image.py` runs the Dockerfile's `RUN`, `COPY` and `ENV` instructions on a `debootstrap` root of Debian 12, but not in CI.
+That image was checked once: with both tests (without `--validate`), an upgrade during training, and a reinstall.
+
+**Not run:** `docker build`, a container runtime or a kubelet; so also seccomp, resource limits, a CSI driver, a network plugin and a cloud's node shutdown. Neither were other versions of Kubernetes or Helm, ARM, or more than six workers.

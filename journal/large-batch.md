@@ -93,3 +93,19 @@ Narrow, S = 32, 40,000 steps. It had nine trials, and the large batch about 25 a
 
 So the new key helps the small batch too. At S = 4, the last setting is 0.040% better than the default with 87% active, and the rate 0.001 is 0.042% better
 with 34%. Against a small batch that is tuned like the large one, each gap above is about 0.04 to 0.07% larger.
+
+## The rule that resulted
+
+The batch grows by a factor F, and the number of samples stays. F is the largest up to 32 that leaves at least 1,250 steps and a
+batch of at most 2,097,152. It is 1 for up to 8 cores, and where the estimated gain is below 1.2x.
+
+A job with a larger batch has numerics version 3 and uses Muon; a job of version 2 also gets forward sampling where that pays.
+
+| Key | Changes by | Weekly job | On 512 cores |
+|---|---|---|---|
+| `steps` | `1 / F` | 40,000 | 1,250 |
+| `global_batch_size` | `F` | 65,536 | 2,097,152 |
+| `optimizer.embedding_learning_rate` | `F^(1/4)` | 0.008 | 0.019 |
+| The other rates | `F^(1/2)`; those of AdamW are replaced by Muon's defaults | | |
+| `optimizer.warmup_steps` | At least a tenth of the steps | 20 | 125 |
+| `data.block_size` | At least 1/8,192 of the batch | 16 | 256 |

@@ -35,13 +35,33 @@ Each was added on a scratch branch from the architecture page, and then removed.
 
 The objective was not tried as the page first described it, which named 16 places in five packages. Reading those showed that the loss was written three times, in a kernel, in the metrics and in the
 trials of `init`, and that its bounds and initial bias were elsewhere again. They are now one module, whose plain functions serve NumPy directly and Numba through `inline_kernel`.
-The five remaining edits select the objective. A registry would remove three of them, but it would have one entry, and put a branch or another table into the output kernel. Not built.
+The five remaining edits select the objective. A registry would remove three of them, but it would have one entry, and put a branch or another table into the output kernel. Not built at first.
+
+**The registry, after all.** The objection was a guess. `build_dispatcher` chains the inlined functions, and the last one needs no comparison, so one objective compiles to no branch. The job key is
+omitted at its default, and the golden hashes did not change. `benchmarks.kernels small-step`, one thread of a busy host, in alternation: 1.63, 2.01 and 1.61 million samples/s before, and 1.54, 1.91 and 1.88 after, which is noise.
+The same squared error was then a module of 11 lines and an entry of `OBJECTIVES`. It trained with a pilot, and replayed on another worker count; beside it, the cross-entropy kept its golden hashes.
+Predictions and metrics stay outside the registry: eight other modules take a prediction for a sigmoid, and no second range has a user.
+
+**An independent repetition** from the architecture page alone added the Brier score, Feather files and a health check. The objective trained in all three numerics versions and with several targets, and passed an edit, a replay, a warm start and both exports.
+It found two faults. A named `.feather` file was refused by a second list, that of the unsupported suffixes, which a registered reader now overrides. And a release without the objective called the intact bundle inconsistent, with the exit code of a forgery; it now exits with 2.
 
 ## Duplicates
 
 A search for six equal lines, or lines of equal shape, gave 56 pairs in the source, the benchmarks and the shared test code, without boilerplate. Nearly all were parameter lists, imports or keyword arguments.
 It missed the three copies of the loss, which are two lines each. Comparing the syntax trees of all functions found two equal bodies, both shared with the frozen readers. The one that opens a stored
-format now exists once. The other decides how a range is read, so the frozen readers keep their copy.
+format now exists once. The other decides how a range is read, so the frozen readers kept their copy at first.
+
+A later search for equal runs of statements, of 130 characters or more, found ten. Four are two lines each, and stay. The others, the start of an HTTP site and five copies in the frozen readers, were
+merged, since the frozen readers must keep their behavior and not their text. Two such functions differed only in `\d` against `[0-9]`, which is now an argument. `vulture` found one function that only tests called.
+
+## Shortening the manual
+
+The manual had grown from 55,000 to 72,000 words. Little of that was repetition. Most was tables with one row for each fixed bug, and the constants of heuristics, which the code states and which change with it.
+The rule was to keep what a user must decide, do or expect, and every format. The removed tables are at the ends of the entries that own them. A script compared the names in backticks before and after.
+That gave about 51,000 words, not the 45,000 that were the aim: the specifications of the arithmetic and the formats alone have 14,000, and the options, keys and fields another 6,000.
+
+Comparing names missed conditions, which have no backticks. An independent comparison, sentence by sentence, found promises that had grown by losing theirs: a save needs two zones only if two are up, and spare copies need more machines than replicas.
+It restored those, about 40 limits and definitions, and the two specifications that had moved here.
 
 ## What went wrong
 

@@ -39,3 +39,18 @@ and overlapping it with kernels is what counts.
 
 Rejected without building: AES-GCM on whole frames with a key from the TLS session, which is a protocol of our own; and calling
 OpenSSL from a kernel, which needs a pointer that Python does not expose.
+
+## The life of a link
+
+A link is a one-way TCP connection; a worker has 20 to 40 in each direction. One thread runs a
+worker's tasks, and the others join it inside kernels. A worker with four threads or more has a separate I/O thread for the links if
+the step is large or crosses hosts; otherwise the task thread serves them too. In a cluster of at most three workers, several threads run tasks and serve links. With credentials,
+every connection starts with a mutual TLS handshake, and a link within one machine and host then
+continues in plaintext. A link is pinged four times per link timeout, also during computation, and
+fails after one timeout of silence. A sender blocks at 64 MiB of backlog on a link. A receiver
+buffers at most one step's packed frames.
+
+A connection outlives its generation. The sender ends each link with a goodbye frame, and the receiver
+discards everything up to it, so no frame reaches a later generation. The next generation reopens the
+link with one round trip. It dials again if the goodbye did not leave within 50 ms, or if the peer does
+not confirm within a fifth of the link timeout. New peers on other hosts are dialed in parallel.

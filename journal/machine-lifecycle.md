@@ -68,3 +68,23 @@ So there is a window in any program, [here about 20 ms](bugs/6.31-sigterm-during
 **A machine that missed the job's end** [cannot tell that](bugs/6.30-late-worker-never-exits.md) from a coordinator that is queued or restarting: its disk and its refused connections are the same. Any finite wait
 is therefore wrong for some coordinator, and exit code 0 would be a guess. `--exit-when-done` now waits 15 minutes for any answer, and exits with 1, which schedulers retry.
 That figure is a choice, meant to outlast the replacement of a coordinator's host. The reproduction script allows 60 s, and so still fails: a limit that short would end every worker during a reboot of that host.
+
+## Each outcome of a planned leave
+
+| Situation | `worker` | Exit code |
+|---|---|---|
+| It has no vote left, and two remaining machines have confirmed everything | Exits | 0 |
+| Fewer than two remain, and the job has not ended | Saves, and waits for replacements until the timeout | 6 |
+| Fewer than two remain, and the job has ended | Exits after the last backup. It waits only for machines that the leader lost in the last 12T, or 30 s | 6 |
+| Exactly two remain of a stopped or finished job, which keeps three voters | Copies everything, and keeps its vote | 6 |
+| The remaining machines are full or unreachable, or this disk is unreadable | Tries until the timeout | 6 |
+| It has a vote, and the leader has vanished or a standby answers | Waits for a leader until the timeout | 6 |
+| It has a vote, and the last coordinator has exited cleanly or was never reached | Copies what it can, and exits | 6 |
+| It votes in an unexported run in `runs/`, and the next job has saved nothing yet | Waits 4T for that save, which moves the vote | 6 without one |
+| Most voters' disks are full, or this one has no room for a new run's first file | Keeps its vote. Free some space, and start it again | 6 |
+
+The timeout is 25 s, or 4T if that is longer, from the signal or from the last newly copied chunk or part of a file. It does not run while the last backup is written without an error. Restarts of the worker processes do not reset it.
+So a notice of 30 s suffices only if the network can move the data in that time. Until then, the log says every T what is unconfirmed.
+
+While the job is stopped, finished, failed or paused, the votes move only if three machines stay, or if a replacement has joined. Otherwise the machine keeps its vote, and
+exits with 6. The exception is a paused or failed job that most voters leave at once, because it could not resume or be read otherwise. Requests of readers remove no voter.

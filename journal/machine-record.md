@@ -74,3 +74,10 @@ The check for a switch, once per heartbeat, takes 66 µs instead of 7.
 
 `tests/storage/directories/` ends a switch at each rename, deletion, sync and write in turn, tears that write, flips a bit of one copy, crashes again, and compares all files with an undisturbed switch.
 `tests/compat/test_release_5.py` does so for the conversion. These are crashes of a process: they do not reorder unsynced writes, as a power loss can.
+
+## Updates and repairs of the two copies
+
+Each copy is one line, `{"sequence":N,"checksum":C,"value":{...}}`, followed by at least 4 KiB of spaces if the disk had room. `C` is the CRC-32 of
+`N` in decimal and the value's bytes. The intact copy with the highest `N` counts, and copy 0 if they are equal. An update overwrites one copy after the other
+in place, an outdated or damaged one first, so it needs no free space. Each start of a worker repairs such a copy. If neither is intact the record is empty;
+if that is unknown, because a read failed, nothing is written.

@@ -60,3 +60,37 @@ with version 1. Passing the bundle's column kinds as options instead would not c
 A bundle that commit 38c67b3 made from a Parquet and a CSV file with six of these misreadings rebuilds to its hash. Of 73 re-saved variants of a small table,
 44 gave the clean hash, 18 were changes of content, and 9 were refused with the cause. An added column and spreadsheet serial dates give another dataset, as before.
 That run also showed bad advice: `--categorical` for one mistyped cell, and `--missing-value` for a row of units.
+
+## The rules for files and summary rows that resulted
+
+| Input | Handling |
+|---|---|
+| Directory | Searched recursively for Parquet, `*.csv` and `*.tsv`, in natural order (`part-2` before `part-10`). Other files, and table files whose name starts with `_`, are skipped with a warning; other names that start with `.` or `_` without one. |
+| Partition directory, `year=2024/` | Becomes a column, also if it is the named directory or directly above the named path. So `loans`, `loans/year=*` and `loans/*/*.parquet` are one table. |
+| Delta Lake or Iceberg table | One snapshot, without its deleted rows. |
+| Hudi, Paimon, DuckLake or transactional Hive table | Refused, from any path inside it, because its files include deleted rows. Export it, or read it with its own library and pass the Arrow table to the Python API. |
+| Uncommitted file | Skipped with a warning: one that `_spark_metadata` of a Spark streaming sink or a Databricks `_committed_*` file does not list, or in a directory, a file or subdirectory named `*.tmp`, `*.pending`, `*.inprogress`, `*._COPYING_`, `*.tmp.parquet` or `~$*`. |
+| Output of a Spark or Hadoop job that is running or has failed, as its `_temporary` directory shows | Refused, also beside an earlier `_SUCCESS`. So is a named file inside a job's staging directory. |
+| Backup or unfinished download in a directory, such as `a.parquet.bak`, `a.parquet~` or `a.parquet.part` | Skipped with a warning. |
+| Two files of one partition with rows and the same bytes, or the same values in the same order, such as `a.csv` and `a (1).csv`, `a.csv.gz` or `a.parquet` | Refused by `prepare`. Below 32 rows, values are compared only if the names differ just in their suffix. |
+| File that changes while it is read | Refused. |
+| Compressed CSV | By suffix: `.gz`, `.bz2`, `.xz`, `.zst`, `.lz4`, or `.zip` with one member. Concatenated streams are all read. |
+| CSV file with a zero-filled block, as a power loss leaves | Refused with its line. Fewer than 512 zero bytes at the end of a field are padding. |
+| Empty file | Skipped with a warning. |
+| Arrow table, data frame | In the Python API. A column of mixed types, such as numbers among dates, is refused if it is read. |
+| Column names | Compared without case and surrounding spaces, and stored in lower case. All files need the same columns, apart from ignored ones. |
+| Row index | Ignored unless an option names it: an unnamed column, the index of a pandas or Dask data frame, and distinct integers named `index`, `level_0` or `row_nr`, or `column0` or `_c0` if the other columns have real names. A named pandas `RangeIndex` is read only from the data frame itself; for a file, save it with `index=True`. |
+| CSV header | The row that names the label, below at most 100 title rows. Repeated headers, blank lines and rows of bare separators are not records, also in `predict`. A row with a value only in an ignored column is one. |
+| CSV quotes | As in RFC 4180. A stray quote that would join rows or cells, and a quote escaped with a backslash, are refused with their line. A value whose own lines look like the table's records has the same bytes, and needs Parquet. |
+| Text below a CSV table | Skipped with a warning: notes like `Source: ...` or `(40 rows)` at the end, and a heading after a blank line. A truncated record is refused. With `--exclude-rows`, a note padded with separators keeps its index and must be excluded. |
+| Spreadsheet text guard: `="007"`, or `'007` before a number, date or code | Removed, in any file type. `predict --key` copies it. |
+| Total, subtotal or average in a CSV file, or at the end of a Parquet file | Refused, with the option that leaves it out. |
+
+The reader keeps running sums of the four columns with the largest values. A row is a summary if it has the sum or mean of the
+rows above it, or of those since the previous summary, and also has a caption or empty cells unlike its neighbours. The caption may be in any
+language and any column, read or not. A first or last row with empty cells and a word like `Total` needs no matching sum. Without a known caption, means count only
+in a row with empty cells that has them in most of those columns, at the end or after another summary. A complete
+record whose category is `Total` or `Trailer` is a record.
+
+A Parquet file is searched only if its last row has such a word or an unusual null, and only in the read columns of its last chunk, which has up to 131,072 rows.
+`--footer-rows 0` turns that off too.

@@ -139,3 +139,22 @@ also in version 2, which has 0.98 to 1.21 over ten seeds. Three seeds cannot ran
 
 The default of a job file stays at 0.125, since the weekly width is calibrated there. A base rate of 0.002, input and level rates of 0.008 and a decay of 0.0078 gave 0.918 against 0.934 on six seeds at S = 64,
 with lowest deciles of 0.98 to 1.06. That is the next setting to try at full scale.
+
+## Calibration over further seeds and sizes
+
+The tuned AdamW has `learning_rate = 0.003`, input and hidden rates of 0.004, a level rate of 0.008, an embedding rate of 0.016 and 50 warm-up steps.
+
+The lowest decile varies more with the seed than with the version. The next figures are means over the seeds, which also draw the true model. An error is the root mean square of the ratios' distances from 1.
+The jobs with a record count have the sizes and rates of `init` in each version, and no pilot. They ran on the synthetic source with keys of 50, 1,000 and 100,000 values, and `benchmarks.held_out_quality` scored 500,000 records.
+Version 3's settings for 11 million records were chosen on 3 of these 15 runs.
+
+| Job | Seeds | Version | Log loss above the Bayes loss | Lowest decile | Error of the deciles | Error of rare values |
+|---|---|---|---|---|---|---|
+| 1/64 of the weekly job, `weight_decay = 0.03125` | 6 | 2 | 1.00% | 0.99 to 1.07 | 2.1% | 2.1% |
+| | | 3, with 125 warm-up steps | 0.93% | 1.01 to 1.09 | 1.7% | 2.1% |
+| 11 million records | 10 | 2 | 2.14% | 0.98 to 1.21 | 4.1% | 2.1% |
+| | | 3 | 2.05% | 1.01 to 1.13 | 3.3% | 1.4% |
+| The same with six monotonic constraints | 5 | 2 | 2.90% | 1.00 to 1.20 | 3.8% | 2.3% |
+| | | 3 | 2.78% | 1.01 to 1.10 | 2.7% | 1.7% |
+| 100 million records | 2 | 2 | 1.10% | 1.05 to 1.17 | 4.1% | 1.6% |
+| | | 3 | 1.05% | 1.04 to 1.11 | 2.9% | 1.3% |

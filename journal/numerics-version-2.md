@@ -89,3 +89,15 @@ kept 7% of its units after 10,000 steps of 100. So the default rate falls with t
 Trees select columns, and this model does not. With 1,500 sparse columns it trails by 200, although an epsilon on the
 first layer (`input_epsilon`) recovers up to 230. A dead zone on the first layer's weights gave +199 on Lending Club and -204 on HMEQ, and
 at twice the width no unit survived.
+
+## The reason for each rate and epsilon
+
+- **Weights.** Adam moves all weights of a unit by about the rate, and in one direction if the inputs
+  are non-negative. So the unit's sum moves with the fan-in, and a wide layer's units would become permanently inactive.
+- **Embeddings.** Plain Adam moves a key with one record as fast as a key with a thousand. With this
+  epsilon a key moves with the sum of its records' errors, so a rare key stays near its column's mean.
+- **Offsets** settle at `step_scale` times the mean of Adam's ratio. For a level without an effect that mean
+  is noise of about `deviation / 2^16`, so the threshold of 32, or 1/4, is two standard deviations.
+- **`input_learning_rate`.** The first layer's inputs have both signs, so it loses no unit at several times the rate of the
+  others. A job of few, large steps needs that rate there.
+- **`input_epsilon`** does for rarely set numeric columns what epsilon does for rare keys.

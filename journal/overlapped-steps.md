@@ -94,3 +94,14 @@ In the whole job, a crash cost two generation changes. Merging the second one, w
 - DDP with its lossy float16 hook reached 3,040 and 25,000 samples/s on the two dense rows, on a cluster on which the released code was
   1.5 to 2.3 times as fast. Against those figures the product has **4.5x and 2.4x** (targets 6x and 4x).
 - Active units were not measured in these runs; [Model quality](model-quality.md#active-units) has them for the same models.
+
+## Which steps overlap
+
+Dense chunks travel in *waves*. In a large step, wave 0 has layer 0 and the small tensors, and up to five more have the
+other layers, in the order in which a forward pass reads them. The pass starts when wave 0 and the embedding rows have
+arrived, and computes each wave's units as soon as their weights are final. It keeps the activations of up to 64 MiB of samples
+for each thread; further samples run when all weights have arrived.
+
+A step is *large* if it has backward sampling, two hidden layers or more, several computing workers, and at least 2^32
+multiplications for each thread, which is 430 samples of the weekly model. In any other step, the waves are in the order of the backward pass. The next
+forward pass then starts after the last wave, and overlaps only the summary.

@@ -70,3 +70,30 @@ full checkpoints are 40 GB and fit no machine's disk. So the full job has six ti
 
 A dataset in an object store. Each interval reads scattered blocks from all of it, and no machine can cache that, so such a replay stays on one ring by default.
 The machines would have to share their shard caches across intervals.
+
+## The defaults, and the response to each failure
+
+| | Default | Threads |
+|---|---|---|
+| `replay` | As many as have a thread and fit in memory | The intervals share the host's cores, or `--workers` times `--threads`. Those that finish last get the free ones. |
+| `coordinator` | All | A machine runs one interval for every 8 of its `--workers` times `--threads`; more if a step is too small for 8 threads |
+
+- The bundle has only one interval.
+- The dataset is in an object store, and a step is short. A ring's machines cache it, but an interval requests every block, one step ahead, at 2.5 ms each.
+  `replay` allows that a quarter of a step's processor time; `coordinator` counts it when it compares with a ring.
+- The coordinator has `--store`. A parallel replay has only one coordinator, so a number above 1 is refused.
+- An interval does not fit the memory of the coordinator's host.
+- A ring over 16 machines, or over `--min-workers` if that is more, is likely to be faster. For the weekly job of 1,250 steps on a local dataset, that is below 8 intervals.
+
+| Event | What happens |
+|---|---|
+| An interval's process or its machine restarts | It continues from the machine's last snapshot. Snapshots take about 1/40 of the time, or follow `--save-interval`. |
+| A machine is silent for `--failure-timeout` | The next free machine starts its interval from the bundle. |
+| A machine has nothing to do | It duplicates the interval with the most steps left. The first copy to finish counts. An interval without a new step for 12 failure timeouts gets a further copy. |
+| An interval's process is blocked, as by a hung mount | It is restarted after 60 failure timeouts without processor time. |
+| The coordinator restarts | The machines compute on, and report when it is back. Its progress is in `intervals.msgpack`. |
+| SIGTERM, Ctrl-C or `stop` | Each interval writes a snapshot. The same command resumes. After a signal, the machines wait for it. |
+| Reads of the dataset or the bundle fail, as in an outage of a mount | The interval waits, and repeats them every second. |
+| `worker` gets SIGTERM | It also hands over the training runs on its disk to the replay's other machines, as it does without a leader. A voter of those runs exits with 6. |
+| A machine has bad data | Its worker exits with code 2. After a second machine, so does the coordinator. |
+| A step differs from the ledger | The interval runs again from the bundle, with newly loaded kernels, and on another machine if there is one. A coordinator that has just started waits a failure timeout for one. Only the same wrong result twice is a `mismatch`; eight different ones are an error. |

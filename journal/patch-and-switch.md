@@ -116,6 +116,51 @@ Planned replacements have 250 ms, which would need a set-up of 28 ms instead of 
 - Fetching the pages of the shifted slices before a switch, or choosing slices that shift less.
 - Keeping a preparation's copies when a loss interrupts it.
 - Keeping the holders in a new leader's first generation.
-- Holding a prepared join until the next failure. By calculation it gains 3 to 4% with a crash every 30 s on 64 machines, but leaves some chunks with two replicas nearly all the time.
 - Sending a joiner its compute weights beside its chunks, for at most 0.25 s.
 - A prepared join waits for a save, and so for up to T if a voter is silent.
+
+## The resulting rules
+
+Saves keep their schedule across both kinds of change. A generation starts with a save only if it moves chunks that were not prepared,
+if it starts at an archive, the last step or a recomputed step, or if the generation before it finished no step or did not publish such a save.
+
+### Lost replicas
+
+The machines that held a lost machine's chunks with it go on alone, and share its work as an owner. It may return with its disk, so the replicas are rebuilt only after T, or with an earlier switch.
+A large share waits 1 s for each 4 MB, up to 4T, and so do its copies on disks, unless a second machine is lost or a spare save is due. Then:
+
+1. The generation trains with the remaining holders, at least two for each chunk. A save still needs
+   every chunk on two disks.
+2. The new holders *prefetch*: they copy their embedding chunks from the holders' memory, then repeatedly the
+   rows that have changed since. A holder finds those by a hash of each 64 bytes, so a step does no extra work.
+3. When the rounds stop shrinking, the generation ends. The last round runs while no step does, and each
+   chunk must then match its holder's checksum; otherwise it is fetched whole. Dense chunks change completely in every step, so they move only then.
+
+If the lost machine comes back first, it takes its chunks back, and no other machine copies anything.
+
+Chunks move before the first step only if one would be left in a single failure domain, after a quarantine, and in a new leader's first generation.
+Then all dense chunks move at once. So do all embedding chunks, if no machine must send or receive more than 4 MB for each second of T; otherwise only those that lack a second holder.
+
+### Prepared changes
+
+A *preparation* runs between the events `preparation_started` and `preparation_finished`. One runs at a time, and covers all joiners,
+leaving machines and lost replicas that are known when it starts.
+
+1. Joiners pass their probation, and all workers prefetch the chunks that they will gain.
+2. All workers create the next executor and open its links. So a worker has up to two sets of connections. This phase is left out while a link is rerouted, or if a joiner has failed.
+3. Once no save is unpublished, the workers finish the step in flight, and switch.
+
+A leaving machine is left out in that switch if each of its chunks has two holders that stay. Otherwise it serves its chunks through one switch, and is left out in a second.
+A loss cancels an unfinished preparation, and the next generation starts another.
+
+### Postponed joins
+
+Admitting a machine takes a generation change, which stops all other machines, and in a large cluster one more machine adds little throughput.
+Where failures are frequent, the next one will soon cause a change anyway, and the joiner can enter with that one. So a join is *postponed* if all of these hold:
+
+- The last failure was less than 18T ago, and less than 90 s.
+- The joiners would need 12T or more to make up for the time of a generation change. For example, a change of 1.5 s costs 40 workers 60 s of work, and one joiner needs 60 s, or 12T, to do that.
+  Workers that connect during the preparation of a join that is not postponed are counted together with its joiners.
+- No lost replica waits to be rebuilt, and the voters do not need the joiners for a quorum.
+
+Postponed joiners pass their probation without prefetching. If no failure comes, they are prepared as usual once a condition no longer holds.

@@ -59,3 +59,13 @@ One row is scored as fast as before (0.97 to 1.24 ms, against 0.92 to 1.37). Two
 ## Before tasks run on other machines
 
 Task files are local paths. The check for duplicate files runs on the client, each task receives the whole plan, and the shuffle has 16 partitions.
+
+## How often the input is read
+
+| Read | When |
+|---|---|
+| Parsing | Once. Types and notations come from the first rows, and the tasks that a later cell proves wrong are repeated |
+| Parsing again | If the parsed rows, 4 bytes per feature, exceed a quarter of the memory or half of the free disk space |
+| Hashing the files | In the background |
+| Counting rows | For each CSV file or range but the last |
+| Hashing the ignored columns | If any record is excluded |

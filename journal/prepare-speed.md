@@ -57,7 +57,38 @@ Each process first spent 3.6 s on imports there, hence the threshold of 134 mill
 At 10.5 million rows the peers are still ahead in two of three pairs, by 12% and 36%; on threads, at 16 million rows, they had been ahead in all three, by 35 to 42%. At 1 million rows the imports decide.
 Those runs had a busier host than the earlier ones, in which d4ffc713 took 77 to 96 s for 16 million rows, so only the ratios within a series count. In that series, threads took 10 to 20 s for the CSV file and d4ffc713 45 to 67.
 
+## The tasks at full size
+
+On 64 machines, a row cost 9 µs in the scan and 13 µs in the encode pass, with the store and the tunnels on the same cores. Two Dask workers of one host took 3.3 µs for each.
+Earlier profiles had 4,000 erasures. With the real 2 million, the search in their table alone was 13% of a scan, and the encode pass repeated it.
+
+One process ran each task on 131,072 rows 15 times in each variant, in turns. The figures are the thread's least and median time in ns a row, on a very busy host; its longest runs took up to twice the median.
+The dataset and package hashes stayed the same.
+
+| Variant | Scan | Encode |
+|---|---|---|
+| All changes | 2,052, 2,797 | 1,038, 1,278 |
+| Without prefetching the first four probes of a search, for 64 keys at a time | 2,250, 3,176 | 1,057, 1,218 (unaffected) |
+| Without the scan's mask, so that the encode pass matches the keys again | 2,018, 2,750 (unaffected) | 1,213, 1,460 |
+| Without limiting a worker process's stacks to 131,072 cells | 2,422, 3,446 | 1,186, 1,435 |
+| Without all three | 2,381, 3,166 | 1,522, 1,968 |
+
+So the scan gained 12 to 14%, and the encode pass 32 to 35%. The scan's last two rows contradict each other, which shows the noise. Alone, a search in 4 million rows took 62, 62 and 55 ns instead of 368, 384 and 320.
+The stacks had been made large for threads, which share the GIL. A process has no such reason, and a stack of 25 MB passed through memory five times.
+The mask travels in the scan's result, compressed. Not timed alone: a chunk builds its row mask once, and texts that are all longer than every missing value skip that lookup.
+
+Two serial parts now use four threads, while the other cores wait anyway. Seconds on 8 cores, in turns:
+
+| Part | One thread | Four |
+|---|---|---|
+| The digests of 2 million erasures, on the client | 1.32, 1.12, 1.28 | 0.69, 0.55, 0.41 |
+| The lines and hash of 8 million keys, in the fit and again in the store task | 0.60, 0.56, 0.47 | 0.32, 0.29, 0.26 |
+
+The effect on real machines was not measured here. SeaweedFS itself took 9 to 11 ns of processor time for each uploaded byte, or 1 µs a row, and 14 to 16 ns for key files, which it compresses.
+The content type `binary/octet-stream` stops that compression, but the key files would then need their full size on disk, so it was not set.
+
 ## Not tried
 
-Parquet's own dictionaries would spare finding the distinct cells.
+Reading Parquet's own dictionaries decodes as fast (138 against 133 ns a row), and would spare 140 ns of validation and hashing in each pass. But every consumer of a column would have to ignore the entries of excluded rows.
+The vocabularies could be uploaded during the encode pass, if the output were claimed before it: 6 s at full size. One thread of each machine builds the lookup table while its workers wait: 1.3 s here.
 The cached rows take about 330 bytes each, which the peers do not write, and a third of the processor time is still the system's.

@@ -84,3 +84,33 @@ The event logs did show a defect. Blame belongs to a disk id, but the roster lis
 - was subject to the check that extends an eviction, which needs one heartbeat instead of three windows. In one of the 52 runs, that evicted it for 48 s during its probation.
 
 The test waits longer than 48 s, so this need not be the cause of its failure. The roster now compares disk ids, and a simulation test covers the case.
+
+## The resulting rules, with an example
+
+1. Each finding adds to the machine's *blame* of that kind. Blame decays at a constant rate.
+2. When the blame exceeds the kind's tolerance, the machine is quarantined until it has decayed to 0, and for at least 2T.
+3. A repeated quarantine is at least twice as long as the previous one of its kind. It counts as repeated if it starts within 64T of the previous one's end, or
+   within that one's duration if that is longer. The table below gives the limits.
+4. Afterwards the machine returns through the probation of a joiner, for which no step waits.
+
+| Kind | Tolerance | Decay | Longest quarantine | If the job needs the machine |
+|---|---|---|---|---|
+| `unusable`, `hung` | None | | 64T; `hung` also for as long as it holds | The job pauses. |
+| `error` | None | | 64T | `coordinator` pauses; `train` keeps it. |
+| `broken_links` | None | | 64T | It is kept. |
+| `late_sender` | One finding | One in 64T | 720T | It is kept. |
+| `flapping` | 1.5T of lost time, plus four generation changes | 1 s every 12 s, or every M seconds among M machines if that is slower | Three times the decay time of its blame, and 2,880T | It is kept. |
+| `slow` | The time of two generation changes | The same | 2,880T; at least 24T | It is kept. |
+| `wrong_result` | One finding | One in 17,280T, which is a day | 120,960T | `coordinator` pauses; `train` keeps it. |
+
+The job needs a machine if fewer than two machines or `--min-workers` workers would remain, or no quorum of voters. Where the table says that it is kept, a
+quarantine also ends early as soon as the job needs the machine, and once before a recomputation, since the machine may have the missing chunks.
+A flapping or slow machine is also needed if one zone would remain without it, or two of three zones, or one machine in one of two zones.
+
+For `flapping`, each loss of a machine is charged the time for which it was silent, plus two generation changes: one to leave and one to return. Machines that are
+lost together share the charge, and a loss before the first step is charged at least 0.6T. A machine also earns credit: among M machines, 1/M of the time for
+which it has trained is deducted from its earlier blame.
+
+Example: one of five machines freezes for longer than T after each admission. The steps go on without it each time, but saves can wait for its vote.
+The first freeze is charged 5 s, which is within the tolerance, so it returns at once. After the second it
+is quarantined for about 2 minutes. The next quarantine lasts 4 minutes, and each later one 6. `python -m benchmarks.flapping` runs this example.

@@ -96,4 +96,27 @@ layers after 400 steps of 2,048:
 | Drop the units that a row never activates | Not built. There are almost none |
 | Fewer permutations, or stopping once four columns lead | Rejected. The reasons would change for some applicants |
 
+A second look used 200 steps of the weekly job's settings on `benchmarks.wide_loans`. A row had 372 hybrids that differ from the one before. The shares were again 45 to 49% non-zero and 29 to 36% different; 11 to 15% differed by more than 1.
+
+| Option | Verdict |
+|---|---|
+| Differences in the sparse GEMM's pairs | Not built. Two differences cover 42 to 48% of the inputs, and two hybrids themselves only 47 to 51% |
+| Differences with one row in a lane | Not built. At 1.63 for a step, 0.53 of the dense cost, against 0.58 now |
+| Table lookups for the differences of -1, 0 and 1 | Not built. By count of instructions about 0.5 of the dense cost, and 0.2 for the larger differences |
+| Blocks of 192, 224, 256 or 416 hybrids instead of 205 | No gain: 16.0 to 16.3 µs a hybrid against 16.2, each the best of 25 runs |
+| Computing the empty and the full coalition once | Not built. It saves 7 of 372 passes |
+
 So the same reasons cannot be three times faster on this network. Reasons are needed only for declined applications, and `--scheduler` spreads them over machines.
+
+## The method that resulted
+
+- **Method.** Columns are ranked by their Shapley value for the logit (baseline SHAP): the mean change of the
+  logit when the column's value replaces the baseline's, over the orders in which all columns can do so. Ties go to numeric
+  columns, then by name.
+- **Baseline.** It is the typical applicant of training: the median of each numeric column and the most frequent key of each
+  categorical one, or the missing value where that is the majority or the most frequent key. It comes from the stored histograms, so no records are needed.
+- **Average.** The typical value may itself be adverse, as when most applicants rent. So if training's values of a column change the baseline's log odds by
+  1/8 or more on average, that mean is subtracted from the column's Shapley value. A reason is then a value that is riskier than the average applicant's.
+- **Accuracy.** Up to 7 columns, the values are exact. With more, they are the mean over 4 fixed orders and their
+  reverses, which is exact unless three or more columns interact. Columns of nearly equal effect may then swap ranks.
+- **Cost.** A row takes at most 8 × columns + 1 passes through the layers after the first, or 128 with 7 columns.

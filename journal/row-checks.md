@@ -67,3 +67,30 @@ Before these checks, 1,040 flips in arrays gave one wrong hash, and 180 with `--
 Two stalls were, or probably were, the harness's. It no longer kept its machine from being excluded, after that rule had moved. And once a flip
 crashed its worker, the job resumed within 0.3 s, but the harness timed out: a crash between two renames loses its response. That run's status
 was not kept, so the second cause is unconfirmed. The final counts are in docs/internals/integrity.md.
+
+## The rows that are checked, and the chance of detection
+
+### A few rows in every step
+
+This check runs in the steps that are not recomputed. It does not cover the pilot: only a recomputed slice finds a wrong choice of records.
+After its backward pass, each worker picks some of the rows that ran backward, and sends a checker their inputs: levels,
+embedding values, label, weight and position, 237 bytes a row in the weekly job. The checker runs them forward and backward
+before it changes its own weights, and compares a digest of each row's loss, inputs and deltas in every layer.
+The verdict travels in the step's summary. So a step with a differing row is never committed, and the check adds no hop.
+
+For each thread, the checker gets *r* of the rows that the thread ran forward, and *r* of those that it ran backward. If the thread ran fewer, it gets all.
+The choice is pseudo-random and changes with the step.
+
+| Worker | *r* |
+|---|---|
+| One thread | 8 |
+| Several threads, with up to 1,535 samples each | at least 2 |
+| Several threads, with 2,048 samples each or more | at least 4 |
+
+A core that gets a share *p* of its rows wrong fails each step with probability 1 - (1 - *p*)^*r*. With *r* = 4, it is caught after 3 steps on average if *p* is 10%, and after 250 if *p* is 0.1%.
+
+With F below 1, a wrong hash is published only if every step from the first wrong row up to the next save passes. A single wrong row among a
+thread's *k* backward rows is caught with probability *r* / *k*.
+
+This checker is on another machine unless one machine has most of the computing workers. With F = 0, a lone computing worker checks itself,
+on whichever of its threads are free. With one thread, that finds only errors that do not repeat.

@@ -49,3 +49,19 @@ a key column. Two workers trained 2.11 to 2.63 million samples/s with the exclus
 
 A job's bitmap comes from the coordinator: 128 GB for 512 machines. A machine that needed 36 s for it cost one generation, and the job
 then finished. Peers could relay it, as they do plans. The manifest still lists up to a million ranges, because its bytes are the dataset hash.
+
+## The cost of each form, and which keys a job reads
+
+The number of excluded records has no limit, though that of listed values has. One exclusion takes one of three forms,
+by its count of separate index ranges. For 2 billion records and a batch of 65,536, on one core of a busy AMD EPYC host
+(`python -m benchmarks.exclusions`):
+
+| Ranges | Form | In `job.json` and each plan | Memory | Selecting a step's samples |
+|---|---|---|---|---|
+| Up to 1,000 | Listed | Up to 0.1 MB | | 0.1 to 0.2 ms |
+| 1,000,000 | Packed | 2.2 MB | 56 to 92 MB per worker | 0.6 to 0.7 ms |
+| More, such as 100 million | Bitmap | 200 bytes | 250 MB per machine, as a mapped file | 0.5 ms |
+
+Loading the job resolves these to indices, which are what the job hash and the ledger record. For a range of dates or integers, it reads only the blocks
+
+of 4,096 keys whose lowest and highest key allow a match, which are few if the input is ordered or partitioned by that key. So it does for values, if each is an ISO day in a column of dates, or has up to 15 digits after optional letters, like `L-0042`. For other values, and for a range of text, it reads the whole column; so does `rebuild` for a job's values.

@@ -42,3 +42,13 @@ unnecessary. A worker finishes step k only after all holders have applied it. So
 every holder has k, at least as a pending update; if none did, all roll back. One pending update is enough. It
 is adopted only if someone finished that step *in the same generation*, because only then has its checksum
 been verified.
+
+## Placement, and the chance of losing a chunk
+
+A chunk's holders are on consecutive machines, in the order of the SHA-256 of their names. With five
+machines in the order A to E and three replicas, the only *groups* of holders are ABC, BCD, CDE, DEA and EAB. M machines
+form M groups, so few combinations of failures lose a chunk. The hash scatters the consecutive names of a rack.
+If a share p of the machines is lost at once, some chunk loses all R holders with a probability of
+about 1 - (1 - p^R)^G, where G is the smaller of the machine count and the chunk count. For a tenth of 1,000
+machines that is up to 63%. The job then recomputes from a spare save.
+With `--zone`, the groups span zones instead.

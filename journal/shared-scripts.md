@@ -29,3 +29,9 @@ One pass of a script that depends on timing proves little. `listen_backlog_is_12
 At a load above 80, all eight had stored the publication. At a load near 40, the second leave had not, and the job resumed after `retire`; d4ffc713 needed three leaves.
 The first guess, that a recent change delays the release, was wrong: the publisher and the handover did not change. A SIGKILL at a fixed time missed the state too, in eight attempts at the high load.
 A SIGKILL as soon as `history/state.json` shows an unpublished record reached it in the first attempt, and the job resumed. `test_retirement_resumes_from_the_copy_of_a_former_voter` sets the state up deterministically.
+
+## The repetition on 8a606133
+
+After the last cluster fixes, another independent check ran 122 of those scripts unchanged, 139 cases, once each and six at a time on 8 cores. **No regression was found.**
+136 exited with 0, among them `retire_after_planned_leave`, and `listen_backlog_is_128` on Python 3.15.1. The other three are the same limits without a witness, and pass with `--control`.
+It left out the seven scripts (nine cases) whose set-up or deadline no longer fits, and did not audit the triggers of the passing ones.

@@ -3,7 +3,7 @@
 ## Problem
 
 At commit 89401aa0 on 64 x 8 cores, [the week's](whole-week.md) steps took 2.1 s with a crash every 30 s, and 0.9 to 1.4 s without. With the synthetic source the same machines took 0.73 s.
-[Other machines](real-machines-step-and-week.md) had taken 0.43 s at bc450643. This entry analyzes that one run. Only the first of its changes is built, and none is timed on real machines.
+[Other machines](real-machines-step-and-week.md) had taken 0.43 s at bc450643. This entry analyzes that one run, lists changes, and then describes those that concern slow machines. [Held joins](held-joins.md) has changes 2 and 3.
 
 The evidence is the events, one machine's trace, 5-second counters of all machines, two samples of `/proc/stat` on each, and profiles of 16. The profiler loaded those 16 during about steps 66 to 90.
 
@@ -145,3 +145,63 @@ All gains are estimates for these machines. They overlap, so they do not add up.
 | 8 | Report each phase's maximum over all workers with its machine, and each machine's contention | `cluster/worker/phase_timer.py`, `cluster/worker/step_loop.py` | It names what `check` waits for |
 
 These do not reach 0.43 s with crashes. That figure had no pages, no crashes and faster machines. With 1 to 6, about 0.9 to 1.1 s is likely on machines like these, and 0.6 s on the earlier ones.
+
+## Eviction by contention
+
+This is change 4. Change 8 came first: the events `contention` and `slowest_phases`.
+
+| Option | Verdict |
+|---|---|
+| Lower the limit of the suspended share | Rejected. It averages over idle cores, so its meaning depends on the load. Machines with a contention of 0.69 had 46 to 56%, and those with 0.51 had 25 and 34% |
+| Pair slow machines with each other | Not built. It gains 15% of the passes (1.36 against 1.59, above) and nothing in the hops. Ranks follow names, and a new order changes every link and page |
+| Keep a slow machine as a holder only | Not built. It would keep its chunks and shards, and leave the rings. But it still updates, answers row requests and sends a summary in each step, and a worker's role is fixed at its start |
+| Count the wait in the run queue too | Rejected. Machines that share one host would evict each other, and the host would be no faster |
+| **A second detector, with steal / (steal + busy)** | Chosen. The rules for suspended machines and slow links are unchanged |
+
+- **The gain is a model with one constant.** A step takes 1 + 0.23 (1 / speed - 1) times its uncontended duration, for the slowest member's speed. That fits 0.73 against 0.43 s at a speed of 0.25, so that run does not validate it.
+  The detector subtracts the evicted machines' share of the arithmetic, and caps the gain by the time that the others wait. So nothing is evicted where arithmetic fills the step, or where more than an eighth of the machines are equally slow.
+- **One account for all suspects.** With each machine's own blame, they would pass the tolerance in different windows, and each would cost a change.
+- **A chunk keeps two holders.** Seven of 64 machines include two of one holder group more often than not, and a crash may follow. Such a suspect waits for the next round.
+- **No speed is measured before a return**, since an idle machine has too few clock ticks. The absence doubles instead: in the test, a machine that stays slow is evicted two to four times in 240 failure timeouts.
+
+The first version counted a window without samples as zero. In the simulator, one machine's heartbeats then completed its history a window before the others', so it was evicted at 0.51 while six at 0.7 stayed.
+Now a machine is judged only after five measured windows, and only if three quarters of the members have them.
+
+With the measured contentions, the simulator evicts the worst seven in one or two changes, and recomputes no step. [The step's simulation](hop-latency.md) then gives 640 ms instead of 904. If those seven had been healthy, it would cost 6%.
+Not counted: the others download the evicted machines' shards. One host has no steal time that differs by machine, so no test with real processes covers an eviction.
+
+## Announced moves
+
+This is change 5. Rank 0 keeps revising the shares, but publishes them only when some slice would shrink by a tenth, and at least six steps after the last move, or three for a fifth. They apply seven steps later.
+That is the longest reach of a prefetch, so each worker ends a window before the move, and fetches the next one at its new positions. A move without the announcement would miss pages for up to eight steps.
+
+Only bulk slices from an object store are held, because an imbalance of up to 10% is a pure loss elsewhere. A new generation keeps the old boundaries exactly if its pairs' slices still cover the batch.
+
+`train` with four one-thread machines, 80 steps of 131,072 from a local S3 server, on a busy host, in alternation. All chain hashes were equal.
+
+| | Fetches | Of a single step, which a read may wait for | Pages, in thousands |
+|---|---|---|---|
+| Moves in every step | 875, 874, 879 | 408, 407, 415 | 1,105, 1,053, 1,102 |
+| Announced moves | 448, 464, 472 | 32, 56, 64 | 1,090, 1,093, 1,090 |
+
+The remaining single steps are first windows, and windows that a move cuts short. The gain in time was not measured. The price is that a machine which becomes slow keeps its slice for seven more steps.
+
+### The first version starved the split
+
+It ran in the third week, on machines with AVX2 alone, whose arithmetic took about 0.8 s of a step. Steps 3 to 58 took 1.1 to 3.7 s, and the later ones about 1.15 s.
+A first move needed 16 steps: six held, seven announced, three read ahead. With a crash every 30 s, the generations had at most 15, and each one restored the slices in use and forgot the announcement.
+The first generation with 16 steps began at step 45. On the traced machine the last total came after 0.8 to 1.2 s in steps 50 to 58, and mostly after 0.3 to 0.8 s from step 59 on, while its own passes stayed at 0.6 s.
+
+That this starvation caused the slow steps is **inferred**: the move was due at step 61, but the slices were not recorded, and no control run excludes other causes. If so, it cost the week up to 50 s. The wrong guess was a generation of 60 steps, from a step of 0.5 s.
+No test had combined the delay with short generations; one does now.
+
+A worker now reports its newest announced slice, so the next generation starts with the move. It then fetches the pages that its windows lack. Held shares also learn faster after a change, and a large gain waits only three steps.
+The real `SliceAssigner` among 63 machines, three of them 2, 1.7 and 1.4 times slower, with 10% noise and without the steps read ahead; the slowest pass, relative to an equal slice:
+
+| Generation, and its steps | 1: 11 | 2: 8 | 3: 8 | 4: 15 | 5: 20 |
+|---|---|---|---|---|---|
+| Moves in every step | 1.33 | 1.14 | 1.13 | 1.11 | 1.12 |
+| Announced, first version | 2.00 | 2.00 | 2.00 | 1.94 | 1.46 |
+| Announced, now | 1.93 | 1.21 | 1.16 | 1.14 | 1.13 |
+
+In one more run of the S3 job above, the quicker moves gave 464 fetches, 104 of them of a single step. The fix has not run on real machines. In the first 260 s of that week, the median contention was 0.01 to 0.06, and one machine stayed near 0.5. It was not evicted, nor was any other, so an eviction by contention has still not run on real machines.

@@ -49,3 +49,29 @@ A repair round now stops at 128 chunks for each machine, or a long repair of arc
   It now ends with the publication.
 - `/v1/checkpoint` lists spare copies like any other. A test that destroys "all holders of an archive's chunk" by that list destroys six machines
   of seven, and the job recomputes from step 0, which rewrites every archive.
+
+## The resulting rules and probabilities
+
+| Rule | Value |
+|---|---|
+| Copies | As many as make 48 MB for each machine, at least 1 and at most 3; below six machines, 1. For the weekly job that is 1 up to 100 machines, and 3 from 151 on. `--spare-copies N` sets the number, and 0 turns them off. |
+| A new spare save | At least every 45 s, or 9T if that is less, and at the last save. The previous one is retained until the new one has its copies. |
+| Slow copies | Copies that take more than a quarter of that interval shorten the next one by the excess. A spare save that still lacks copies is not replaced before they could be made at 2 MB/s for each compute thread. |
+| Disk space | Up to two more checkpoints with their spare copies, and the spare copies of each archive. A machine gets them while room for three more saves remains, and none of an archive unless the later archives, up to 2,000, fit too. Machines on one file system count its free space once. `train` makes no spare copies of archives below six machines. |
+| Little room | The spare save gets fewer copies, down to one. With room for only one spare save, the old one goes first, which leaves a gap until the new one has its copies. |
+| No room | One spare save needs room on every disk for 4.25 saves and one copy, besides the archives: 4.6 to 5 saves, depending on the placement, and one more with `--backup`. The job itself needs 3. With less there is no spare save, and `reason` in the status names the disks. |
+
+| Machines lost | Copies of a chunk | Upper bound | In 1,000,000 draws | Publication pauses until `retire` (computed) |
+|---|---|---|---|---|
+| 6 of 64 | 4 | 0.151% | 0.143% | Never |
+| 51 of 512 | 6 | 0.038% | 0.037% | 0.002% |
+| 100 of 1,000 | 6 | 0.087% | 0.079% | 0.003% |
+
+### Disks with low free space
+
+A repair of lost copies leaves room for the job's own saves. A chunk's second copy, and its first in a second zone, go to any machine that
+keeps room for one save. Further copies leave room for three saves, and those of an archive also for the later archives, up to 16.
+
+Machines that return from an outage or a handover make some copies surplus. A machine with less than that room deletes its surplus copies of archives, spare ones included, and frees room for as many more archives as the last 12T added.
+It first reads each chunk from `--replicas` other machines, in two zones, none of which is leaving.
+If another program fills a disk before the leader's next probe, the job may pause until the copies are deleted.

@@ -102,3 +102,10 @@ Intel processors have two ports for these instructions. Their threshold is deriv
 - Strassen's algorithm for the layers that stay dense. Activations and weights are small enough for one level, but its operands
   overflow L2, and the estimated gain was 3 to 4% of a step.
 - Skipping zeros in the weight gradients, 12% of a step. A chunk is only 256 columns wide, so grouping its units would cost about half of what it saves.
+
+## When the kernel is chosen
+
+With AVX-512 VBMI, VBMI2 and VPOPCNTDQ, `vnni` also skips zero activations and deltas, which changes no sum. It pairs rows with
+similar zeros, and multiplies only the inputs that a pair uses. Each block of rows chooses that for each layer if about a quarter of the
+products drop out (40% on Intel processors), the block has 64 rows, and the layer has 2^19 weights and sums over 512 to 4,096 inputs. So the speed of a job
+depends on its weights, and usually rises as it trains.

@@ -106,5 +106,8 @@ The trials are now imported when they run. `init`, `export`, `verify` and `coord
 | `coordinator`, until it refuses an option after its imports | 2.63, 2.67, 2.54 | 1.60, 1.46, 1.70 | Packages and collector |
 | `import exactring.api`; d4ffc713 took 3.36, 3.32, 3.14 | 3.94, 3.70, 3.10 | 3.03, 2.74, 2.51 | Trials |
 
-The API still loads 73 kernels, because it exports `Model` and `PrepareResult`, whose modules have the kernels of scoring and of `prepare`. Loading each kernel at its first call would remove that, but a worker's
+Later `PrepareResult` moved to a module of its own, so that the stages of `prepare` load when it runs. The API also pauses the collector during its import, and restores its state. The median of nine concurrent imports
+took 2.08 s of processor time (1.84 to 2.36): 2.31 without the pause, 2.33 with the stages, 2.57 before both, and 2.54 in d4ffc713.
+
+The API still loads the kernels of scoring, because it exports `Model`. Loading each kernel at its first call would remove that, but a worker's
 forks share the kernels that their parent has loaded, so it was not tried.

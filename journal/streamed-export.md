@@ -51,3 +51,33 @@ so the thread that read a file also fills its part. The floor is the largest col
 
 The weights now set the time, and their floor is the SHA-256 of the model file. Rounding them on three threads showed no gain, and was dropped.
 The imports have grown with the product, because the API loads the kernels of every command. [start-up](start-up.md#unused-imports) has the remedy.
+
+## The GIL and the file's hash
+
+`verify` still took as long as in d4ffc713, although its floor is 0.7 s of imports and 1.4 s for the checkpoint's SHA-256. The thread of that hash had to regain the GIL after each chunk,
+while other threads built a digest tree in Python for each of 9,200 chunks. The vocabularies were hashed afterwards, for 0.4 s.
+
+Seconds of `verify_bundle` without the imports, with one change undone at a time, in turns on 8 cores of a busy host:
+
+| Variant | Seconds |
+|---|---|
+| All changes | 1.99, 2.01, 1.73 |
+| One read and one hash call for each chunk, instead of 4 MiB | 3.00, 2.28, 1.99 |
+| One kernel call and one copy for each chunk, instead of eight chunks in place | 3.01, 2.84, 2.15 |
+| One batch in the hash's queue, instead of six | 2.32, 2.13, 1.95 |
+
+Concatenating a batch for the kernel took three times as long as hashing it, because NumPy releases the GIL for each part. The kernel now gets offsets to the chunks where they lie.
+Reads of 1 MiB were slower (2.2 to 2.8 s); reads of 16 MiB and two threads instead of three changed nothing. Not timed alone: the bitmaps are counted by NumPy beside the weights, and loading rounds its batches on threads.
+
+Whole commands, in turns with d4ffc713, whose runs are in [performance.md](../docs/reference/performance.md#scoring):
+
+| Seconds | `export` | `verify` | Import and `load_model` |
+|---|---|---|---|
+| Before | 5.0, 5.7, 5.3 | 5.9, 5.2, 4.4 | 4.9, 5.9, 4.8 |
+| After | 4.5, 5.3, 6.4 | 2.8, 2.7, 2.8 | 4.0, 5.2, 5.1 |
+
+Only `verify` gained clearly. On this Zen 5 host, loading was twice as fast as d4ffc713 before the change too; the miss on Zen 3 was not measured again.
+Hashing during the imports would need a second read or about 1 GB of buffers. One read is what ties all results to one bundle hash, so `verify` stays at 1.9 to 2.0 times d4ffc713.
+
+From SeaweedFS on the same host, `verify` took 7.2 and 6.7 s, against 9.4 and 10.2 before. Twelve requests in flight instead of six gained nothing (7.6, 7.0). Copying each range without the GIL then gave 6.5, 7.1 and 6.0 s against 9.0, 7.1 and 6.9.
+An `export` to that store took 18 s. The store uses about 60 s of processor time for it, against our 25 to 28. The first runs showed uploads of 16 s, which we took for compression. But a new SeaweedFS master creates no volume for 15 s.

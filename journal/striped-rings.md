@@ -95,3 +95,26 @@ off the path, or from overlapping whole steps with a delayed gradient. Fewer byt
   longer prove that every worker has entered its step, and recovery relies on that.
 - **TLS through memory buffers**, for one system call per frame and not three per record. Sockets take 85 of 450 ms on 16 machines of 2 cores, part of
   it while the tunnel has the core. The gain was guessed at 25 ms.
+
+## The routes that resulted
+
+The default is a ring reduce-scatter and all-gather on a torus. Machines are numbered in name order, and the
+ring of *stride* s connects machine i to i - s and i + s, modulo their count. A chunk's *root* is the machine at which its sums meet. A sum first takes at most one hop on the ring of stride 1,
+in the nearer direction, to a machine whose distance from the root is a multiple of 3. The rings of strides
+3, 9, 27 and so on follow. For example, among nine machines with the root 4, machines 0 and 2 send to 1, machines 3 and 5 to 4, and machines 6 and 8
+to 7. Then 1 and 7 send their sums to 4, on the ring of stride 3.
+
+- **Stripes.** One link is slower than a machine's network, and the first ring carries two thirds of the bytes. So the chunks
+  are spread over *stripes*, which take the rings in rotated orders. Up to 243 machines, further stripes multiply all strides by a number
+  that is coprime to the count. Among 64 machines, the busiest of 16 links then carries a tenth of a machine's sums.
+- **Any count.** All machines have the same role up to a rotation, so a prime count is as even as any other.
+- **Stable links.** Above 243 machines, strides do not depend on the count. When a machine leaves, only the links across it change.
+- **Workers of one machine** first reduce on rings of their own, so a machine sends each sum once.
+
+### Measuring
+
+    python -m benchmarks.ring dense --machines cccccc ccccc ccccc --factor-group-size 0
+    python -m benchmarks.ring dense --machines 16xc --link-mbit 456 --collective flat-ring --replicas all
+
+The script runs real steps without coordinator or saves, and prints time, processor time and bytes.
+`--factor-group-size 0` turns the factor exchange off, and `--stripes` sets the least number of stripes. `plan` predicts a step from a network's bandwidth and latency.

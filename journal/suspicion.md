@@ -64,3 +64,18 @@ Reports of stalls during the very first generation only added noise, since loadi
 
 - A suspect that returns drops its memory and prefetches everything, although most of its rows are still current.
 - At an archive step, training waits for a publication, and so until a silent voter is replaced.
+
+## The resulting rule
+
+1. Up to eight workers report a step that is longer than the recent ones and has made no progress for 0.1 s. The leader notices a stalled survey itself.
+2. The leader pings all members, at most once in 3 ms for each.
+3. If only a minority has not answered when the *suspicion timeout* has passed since the last answer, those workers are *suspects*. The event is `suspected`; its `silence_s` is how long training has waited for them.
+4. The step is repeated without them, if the others are enough to train and have every chunk. Otherwise nothing changes until T.
+
+The suspicion timeout is the largest of these. Time in which the leader did not run does not count.
+
+| Term | Half-life |
+|---|---|
+| 0.3 s | |
+| 3 times the longest delay of an answer. A suspect's delay counts only if waiting would have cost less than leaving it out. | 12T |
+| 2.5 times the timeout at which a suspect last answered | 2T |

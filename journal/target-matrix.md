@@ -36,6 +36,9 @@ leave more activations above zero, which the sparse products cannot skip: the hi
 The floor of the three passes is about 770 vector instructions for twelve targets, or 50 ns on an idle core; three quarters of them round each product of the totals. Rounding once after the sum would make that a GEMM too, but changes version 3.
 Blocks of two rows and two targets saved 12 ns of the logits, and cost one label 6. Naming the multiply instruction gained nothing: LLVM already selects it.
 
+Later runs on a busier host gave 19 to 20% for one layer of 256, whose sample takes 1.2 to 1.4 µs. The extra time was 0.15 to 0.33 µs in all three small networks, so 10% there needs about half of it.
+The floor above and twelve table lookups of the loss are about 0.1 µs. Logits from the int16 GEMM would save an estimated 35 ns, which does not reach the target, and were not built.
+
 ## Large sample weights
 
 A delta is the sample's weight times a product of the model's weights. In version 2 its range is fixed, so a weight of 64 leaves a 64th of it, and `init` had to [train a job to see](bugs/new-init-job-overflows.md) whether it overflows.

@@ -64,3 +64,8 @@ Only 7% of the rows have it, and a region's four embedding values had to carry t
 As a fixed default, the best row would cost 40,000 records 0.003 AUC in one label. So it is one move of the search: 2.5 times the steps, twice the embeddings and a quarter of the dropout.
 The search first rejected it, because its pooled score gained just under the required 0.2%. That limit now shrinks with the root of the target count, as the noise of a mean does.
 From 500,000 records there are no trials. There, embeddings of 8 gave 0.9%, and wider level tables 1.2%. The margin is thin, and comes from one synthetic table.
+
+## The trials of `init` with several targets
+
+The trials minimize the summed log loss times one minus the mean AUC. In that mean, a target counts by the square root of its rarer class's size, and a fraction is split at its mean.
+Column selection adds the gains of up to 16 targets. Sampling keeps a record with the highest probability that any of its targets needs, and always keeps one with a fraction. So a fraction that most records have turns forward sampling off.

@@ -112,3 +112,62 @@ Three other effects outlived the dataset, and were found by reading the code:
 | A column of days became one of instants for good | A time is refused while the profile has only days |
 | The sample of matched values ended the stricter check of converted exclusions | `has_unverified_exclusions` refuses each later loss |
 | An exclusion in the accepted form, like `LN4108`, missed `4108` when the export went back | The same flag, also after a job's exclusion on that dataset |
+
+## Duplicates under new keys of an earlier shape
+
+A few copies of an excluded borrower's records under the next numbers of the counter, beside the originals, cause no warning. The keys are those of a table that has grown, so only the other cells could tell.
+
+| Option | Result |
+|---|---|
+| Refuse an included record that equals, in all other columns, one that an exclusion selects in the same input | Unsound. In the UCI table "Default of Credit Card Clients", 70 of 30,000 accounts equal another account in all 24 other columns, the label included. So 1,000 random erasures would be refused with a probability of 90%. The 5,960 loans of HMEQ have no such pair, so the result would depend on the table |
+| The same, but only above the rate of equal included records | Not built. One copy among the 2 million erasures of a week is far below that rate, and one column like a load time hides every copy. It also needs a hash of each row and a second pass, since the excluded rows are known only after the scan |
+| Warn of any new key | Not built: every week of a growing table would have the warning, which would hide the two that mean something |
+
+So this is the limit that an exclusion selects by key, and no bug that a check could fix. The manual states it once, a test pins it, and `prepare` prints it as a plain line below the carried counts.
+Changed keys of a *new* shape that pass remain a known issue, with a warning.
+
+## A new series after an erasure
+
+**Problem.** The rule of "A new series is no explanation" refused 70% of the campaign's first weeks of a new series. An erased borrower is usually deleted upstream, so from the first erasure on, an exclusion always
+selects fewer records than it once did, and the only accepting state never returns.
+
+**Idea.** A renumbering does not pick the excluded records alone. It takes included keys out of their layout too, and the sample shows that. So ask what happened to the *other* earlier keys.
+
+**Method.** The first campaign, with more series (in a growing table, a file of new records and a panel) and more changes that resemble them: a renumbering of all rows, one file, a tenth of the rows, the excluded
+rows or copies, and changed keys that share their series with new records. Each week ran `prepare` once with `--allow-unmatched`, which gave the oracle's verdict and the inputs of `KeyComparison`. Every option was then
+evaluated on those same inputs, in 6 s. Each row below adds to the one above, unless it says "instead". Seed 41:
+
+| A series is accepted although an exclusion lost records, if | Refused series, of 462 | Wrong with a new shape, of 3,063 |
+|---|---|---|
+| Never (before) | 369 | 116 |
+| Keys are unique, and some have an earlier layout | 87 | 427 |
+| It has over twice the rows that may be missing | 234 | 185 |
+| Instead: no sampled key is missing | 230 | 217 |
+| Both | 234 | 128 |
+| Or no sampled key is found, as in a file of new records | 202 | 128 |
+| **It has a new prefix of letters** (chosen) | 202 | 120 |
+| Its numbers are consecutive | 258 | 120 |
+| Instead: also in a panel | 166 | 122 |
+
+We expected the count alone to suffice. It passed a renumbered tenth whose series also had new records, and the sample alone passed a series of only the excluded records. The chosen rule has no new threshold.
+The panel looks cheap only because the campaign renumbers whole months. A portfolio that moves to new keys in the latest month leaves no key missing and is a realistic event, so a panel still refuses.
+After seed 41, a sentinel no longer counts as an earlier key in a file of new records. Seeds 42 and 43 were not used for any choice:
+
+| Weeks | Count | Before | After |
+|---|---|---|---|
+| Refused series in a snapshot after a deletion | 223 | 219 | 28 |
+| The same in a table that also grows | 90 | 88 | 11 |
+| Refused series in a file of new records | 100 | 99 | 4 |
+| Refused series in an unchanged snapshot | 225 | 28 | 28 |
+| Refused series in a rolling window | 230 | 228 | 228 |
+| Refused series in a panel | 71 | 70 | 70 |
+| Refused weeks without a series, also respelled ones | 586 | 6 | 6 |
+| Wrong with a new shape, apart from copies | 5,409 | 1 | 5 |
+| Wrong with a new shape, as copies of a tenth of the rows beside their originals | 798 | 256 | 256 |
+| Wrong with an earlier shape, which is the limit | 6,207 | 251 | 252 |
+
+The four new wrong weeks mask the excluded and the new records alike (`XXX007`), and leave all others. That is the input of the first row, and it has the warning. The test of such a mask now masks earlier keys,
+and its old input is an expected failure. A window with a new series is the input of a renumbered file, so no rule on keys can accept one and refuse the other. Most other refusals are series that contain an excluded number, like `MG7`.
+
+**Deleting rules failed.** On seed 41, each check of `changes.py` was the only one to refuse some changed week: layouts 1,758, a contained value 56, shapes 8, an extended value 6, truncation 4 and rounding 1.
+The exception is the respelled sample. It stays, because only it can see `LN` become `ID` under a range, and the campaign excludes only values.

@@ -128,3 +128,15 @@ would have taken 0.7 to 1.9 cores. The rates are now bounded, at the price of la
 - That "three members survive an old disk and a lost store" covers every history of three machines. It does not cover
   A, B replaced by A, C: only A has seen both, so A's old disk and B are a complete, outdated membership. Waiting for the
   absent machines too would close that, but would demand `retire` after every lost store with one machine down.
+
+## The rules for choosing voters, with their reasons
+
+| Rule | Reason | Example |
+|---|---|---|
+| A record has at least two voters, unless all other machines are retired. A single voter publishes only an existing save. | One disk is not a durable copy. | With only A running, the job pauses. |
+| A lost voter is replaced at once by a non-voter. If there is none, the next record has one voter fewer. | Losses at different times then do not add up to a lost quorum. | Of 100 machines, 6 voters fail, and a minute later 6 more. Each time 9 of 15 remain. |
+| A slow voter is left out for 12T, or until it reconnects, unless its zone needs it. It is slow if it has not stored a record after T/5, and after three times as long as a majority took. If it answers within T, and was not slow in the 2T before, it returns at once. | A slow disk must not delay publication. | Of 15 voters, one has a disk that hangs. It is replaced after T/5. |
+| If fewer than five voters would remain, that timeout is T instead of T/5. | Few voters tolerate fewer faults. | Of A, B and C, C's disk hangs. After T, a record with the voters A and B is published. |
+
+Non-voters also promise epochs. They copy the published record, job, manifests and ledger from a peer, at most once in ten heartbeat
+intervals (2T up to 333 workers). After an archive, a job revision or the last save, they copy at once.

@@ -95,3 +95,33 @@ as a maturity and `01/01/25` as a birth were then misread, and nothing in the co
 Still not detected: subtotals before the last row, a total under an unknown caption in a file of several blocks, and an `index`
 column with repeated values. A pandas `Period` in Parquet is read as its ordinal number, and in CSV as a date. [Later work](misread-inputs.md) fixed
 all of these but the `index` column.
+
+## The rules for sentinels and undecided marks that resulted
+
+### Sentinels
+
+`prepare` looks for undeclared codes that occur more than once at either end of a column's sample:
+
+| Code | Result |
+|---|---|
+| `-99`, `-999` and the like, below values that are never negative | Refused |
+| `999`, `9998`, `8888`, `999.9`, `2147483647`, `-1` and the like, apart from the other values | Refused |
+| The same close to the other values, as a cap is; `-9` to `-2` and `96` to `99` apart from them; dates like `9999-12-31` | Warning, and read as a value |
+
+*Apart* means a gap of 10 median distances between neighbouring values, and, unless only the code is negative, of twice the width of the nearest 5% of the values.
+The refusal suggests the `--missing-value` options. To keep the code as a value, pass `--numeric COLUMN`. A code that `--missing-value` gives to another
+column gets only the warning.
+
+A column that has `1.234` or `1,234` beside a whole number like `950`, or with a currency symbol, probably holds amounts with thousands separators. So whatever other
+columns show, it is refused rather than read as fractions, unless `--decimal-mark` is given or the same column has a value like `12.5` in any file.
+If training used that decimal mark, new rows are refused only if they have both a whole number and a value with a trailing zero, such as `950` and `1.200`.
+
+A category, label or key that is written as in training has the same key in every file. For that, its column keeps the mark of its first cells
+of each **shape**: `1.234`, `1,234`, `1.234.567`, `1,0` and `1,5`. Only `--decimal-mark COLUMN=MARK` changes it, or in a `--key` of numbers, a cell that is valid only with the other mark.
+
+| Category, if no option or number shows a mark | Reading |
+|---|---|
+| `2,0`, also if numbers show a point | As written if its column has a cell like `1,5`, or if a numeric feature has a value that is not whole. Otherwise `2` |
+| `1,5` | As written; in scoring, `1.5` if training had no such cell |
+| `1.234` or `1,234` | With the mark of the training files, or else a point |
+| The same, if training had no such cell | Refused if the other mark gives a known category, or if `2.000` would be the known `2` in a file with semicolons or one that refuses such a number. A cell like `2.25` in its column decides it |

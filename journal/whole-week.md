@@ -76,3 +76,94 @@ A profiler took two cores of every fourth machine for 15 s after the crashes had
 [Slow machines](slow-machines.md) has the analysis of the traces, and the changes to try next.
 
 Neither run reached the pause, the coordinator's restart, the export or the audit, which have run together only on one host, at a small size. A later run should record stolen time from its start, and time 40 synthetic steps before it writes the table.
+
+## Questions for the third run, written before it
+
+Slow machines are now evicted, slices stay in place, a restarted machine enters with the next crash, and spare copies are paced. One host has no stolen time, and cannot rank schedules whose cost is waiting between machines.
+
+1. Which of six schedules of the step's task threads is fastest? They alternate every four steps of one synthetic run, which is also the control that the first run lacked.
+2. What do three alternating pairs against d4ffc713 give at batches 1,048,576 and 65,536? They run while the winning schedule is made the default.
+3. Questions 1, 3 and 4 of the first run: this time the week runs to its end, whatever its speed, and is audited.
+4. How long does `predict` take for the 2 billion rows?
+
+The targets name these sizes. The 64 machines are released once the bundle is copied to the auditors' store.
+
+## The third run: the whole week
+
+At commit 29eb7a32, with the same layout and faults, and `--min-workers 54`. The table had files of 524,288 rows, half of the earlier size. All 65 machines were **Zen 3, with AVX2 alone**, and little steal (median contention 0.01).
+They were kept: other machines might have been faster, but a second start could have failed, and no run had reached the end yet. The auditors' machines were started during the last 14 minutes, and wrote their own table.
+
+| Stage | Seconds | Roofline | Memory and disk |
+|---|---|---|---|
+| `prepare` | 167: scan 42, count 11, fit 8, encode 55, store 12, the rest 39 | 64 s of network | Client 2.2 GiB. A machine: at most 8.2 GiB, and 5.9 GiB of the store |
+| `init` | 4 | | 0.2 GiB |
+| The coordinator's start; then the first step | 21; 33 | 20 s to download 3.4 GB a machine | |
+| 1,240 steps | 1,935 | About 750 s: the traced machine's passes took 0.6 s a step | Coordinator 1.4 GiB. A machine: at most 6.6 GiB, and 3.1 GiB more disk in the median |
+| The signed export of 6.9 GB | 98 | 41 s, the time of its download by one machine | |
+| **Sum** | **2,258, or 37.6 minutes** | | |
+
+**The run was not unattended.** The export [failed three times](bugs/streamed-bitmap-fails-export.md), and the sum leaves out the 325 s until the same command ran with the fix. With them, the week took 43 minutes.
+The crashes had been stopped by then. Instead, the provider lost a stable machine at the start of that export, which went on without it.
+
+The model has 300,054,564 parameters. Its held-out AUC is 0.84276 and its log loss 0.10542; [LightGBM](wide-loans-baseline.md) has 0.84039 and 0.10600 on a tenth of the rows, and the true probabilities 0.84819 and 0.10419.
+
+### Where the training's time went
+
+The median step took 1.27 s, the mean 1.39, and the 10th, 90th and 99th percentiles 0.98, 1.93 and 2.88. The cores were 56% busy. The synthetic job had taken 0.88 s on these machines, with [the same schedule](hop-latency.md), no pages and no faults.
+
+| Event | Count | Stop, with its first step: least, median, most | Sum |
+|---|---|---|---|
+| A crash, and the return of the machine that crashed before | 64 | 3.2, 4.4, 10.4 s | 297 s |
+| A join by itself | 4 | 2.6, 4.0, 4.6 s | 15 s |
+| Evictions of four slow machines | 3 | 3.1, 3.3, 6.5 s | 13 s |
+| A pause of 15 s | 1 | 10.0 s, after 0.6 s of silence. [Fixed since](bugs/fourth-absent-machine-waits-as-cold-start.md), in part | 10 s |
+| The coordinator is killed | 1 | 23 s until training resumed, of which 17 s until the new process's first event | 23 s |
+
+That is 18% of the time, where the second run had 29%. The steps add up to 1,724 s, so the stops cost 11% beyond their first steps. A crash's median phases were `check` 1.6 s, `read` 0.6 s and the first step 1.6 s.
+
+So the miss has three causes, in this order:
+
+1. **The processors.** Without VNNI, the passes alone exceed the ten minutes. On Zen 5 machines they had taken 0.12 s, and whole steps 0.43 s.
+2. **Pages, slow machines and the steps after a change** add 0.5 s to the mean step. This run cannot separate them. A generation had about 19 steps, and paced spare copies ran for up to 18 s of it.
+3. **The stops.**
+
+Wrong guesses: that the export, rehearsed many times, was the safe part; and that an idle Zen 5 step predicts a week, although two later sets of machines took 1.7 and over 2 times as long.
+
+Not tried: a restart of the coordinator that does not read 0.9 GB of preprocessing files first (that cause is inferred); an export by the holders instead of through one machine; a week on VNNI machines with this code.
+`predict` of the 2 billion rows did not run, because the lost machine had held a part of the unreplicated store.
+
+### The pairs against d4ffc713
+
+Afterwards, on 63 of these machines and the coordinator's, which also trained. Version 2, default options, the synthetic source, and runs of 36 and 24 steps without the first third. Each job had one chain hash.
+
+| Mean, median, longest step, ms | Pair 1 | Pair 2 | Pair 3 |
+|---|---|---|---|
+| Batch 65,536 | 276, 269, 363 | 228, 231, 341 | 288, 279, 483 |
+| d4ffc713 | 635, 631, 867 | 588, 580, 697 | 673, 664, 793 |
+| Gain of the mean | 2.30 | 2.58 | 2.34 |
+| Batch 1,048,576 | 1,958, 1,911, 2,423 | 1,783, 1,724, 2,724 | 1,739, 1,746, 2,288 |
+| d4ffc713 | 2,659, 2,553, 3,249 | 2,992, 2,670, 4,480 | 3,414, 3,338, 4,236 |
+| Gain of the mean | 1.36 | 1.68 | 1.96 |
+
+The new step removes waiting, not arithmetic. So the large batch gains less on these cores than the 2.36 of the single pair on Zen 5.
+
+## The audit: right as far as it ran
+
+At commit 1616eb01, on 16 other Zen 3 machines of 8 cores and one for the coordinator. Their store, on 24 one-core machines with 4 GiB each, held a newly generated copy of the table. **It did not reach the verdict `complete`.**
+
+| Stage | Result |
+|---|---|
+| `verify`, with the public key, beside `rebuild` | Passed in 46, 27 and 34 s, with 0.9 GiB |
+| `rebuild` | The bundle's dataset hash, after three commands of 383, 738 and 168 s. The third reused the earlier scans and two thirds of the parts |
+| The replay's start | 29 s until the coordinator listened. The first step took 156 s, for 13 GB of shards a machine |
+| The replay | Stopped after step 98, whose chain hash is the bundle's. Steps 2 to 7 took 4.2 to 8.7 s, and steps 72 to 98 took 1.6 to 2.2 s, with cores 71 to 97% busy |
+
+At 1.8 s a step, the replay alone would take 40 minutes, and the machines were available for 27 more. So the 35 minutes are missed on these cores, by the arithmetic, even with a healthy store.
+
+Two errors of the set-up used up the time:
+
+- **The store was too small in memory.** The kernel killed one of its servers during the first `rebuild`, and during the second several had to be restarted. Both commands ended with exit code 1 and the name of the unreadable file.
+  With `GOMEMLIMIT` and `-concurrentUploadLimitMB=256`, the third passed. So these times say little about `rebuild`, apart from its resumption. The rehearsals' stores had a large host's memory.
+- **The workers had exited.** They were started before `rebuild`, with `--exit-when-done`, which waits 15 minutes for a coordinator. That went unnoticed for five minutes.
+
+Untried: the split needed about 50 steps to settle among 16 machines; and a replay makes spare copies, which an audit could do without.

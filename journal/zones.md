@@ -63,3 +63,19 @@ In a partition shorter than T, a zone's voters stay connected and store nothing.
 - **Ending the exclusion when the voter answers** was rejected on paper. A disk that is always slow would be proposed and dropped in every record, so the publisher would never be idle.
 - **Keeping the last candidate of each zone** was tried alone. With 40 simulated machines, the zone's voters and their successors were dropped in three batches, which left three voters for 12T.
 - Chosen: that rule, and a zone whose several voters are all slow keeps them. Publication then waits for at most the partition, during which no step runs anyway. The price is that a zone with only slow disks slows the saves.
+
+## Groups and voters for unequal zones
+
+| Machines in each zone | Groups | Zones of a group | Load, relative to no zones |
+|---|---|---|---|
+| 22, 21, 21 | 21 | 3 | 1.02; one machine holds nothing |
+| 32, 32 | 21 | 2 | 1.02 |
+| 30, 20, 14 | 14 | 3 | 1.5 |
+| 31, 31, 2 | 21 | 2 or 3 | 1.02; groups span only two zones where three would more than triple the load |
+| 63, 1 | 1 | 2 | 21; a group always spans two zones, whatever the load |
+
+**Voters.** The zones have equally many voters, as far as their sizes allow. The total is the largest, up to 15, that leaves a
+read quorum after the loss of any one zone. With three zones that is 3 voters for up to 8 machines, 9 for 9 or 10, and 11 to 15 for more. Three voters
+tolerate fewer other faults than five.
+Slow voters are not left out if they are all of a zone's several voters, as in a partition shorter than T, or if the other machines have no such quorum. Publication waits for them instead.
+If the control store is lost with a zone, or restored, a new leader waits for every voter: `retire` the machines that its status names.

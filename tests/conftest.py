@@ -8,6 +8,7 @@ from exactring.compat.dispatch import prepare_dataset
 from exactring.ingest.options import PrepareOptions
 from tests.support.bundles import train_and_export
 from tests.support.loan_runs import LOAN_JOB, build_loans
+from tests.support.s3_server import S3Server
 from tests.support.tables import Preparer
 
 os.environ["AWS_EC2_METADATA_DISABLED"] = "true"  # also for a thread that outlives its test
@@ -84,3 +85,10 @@ def dataset(loan_run):
 def bundle(loan_run, tmp_path):
     """A copy of the run's bundle that a test may alter."""
     return shutil.copytree(loan_run.bundle, tmp_path / "copy")
+
+
+@pytest.fixture(scope="module")
+def running_server(tmp_path_factory):
+    """An object store for the tests of one module."""
+    with S3Server(tmp_path_factory.mktemp("s3")) as server:
+        yield server

@@ -16,32 +16,39 @@ import numpy as np
 from numpy.typing import NDArray
 
 import exactring.system.background  # noqa: F401 - must precede each import of ThreadPoolExecutor
-from exactring.audit.export import export_bundle
-from exactring.audit.replay import replay_bundle
-from exactring.audit.run_settings import load_run_settings
-from exactring.audit.verify import Verification
-from exactring.cluster.launch.launcher import run_local_cluster
-from exactring.cluster.launch.local_cluster import LocalClusterSettings
-from exactring.cluster.settings import RunOptions
-from exactring.cluster.status import Status, check_final_status
-from exactring.compat.dispatch import prepare_dataset
-from exactring.errors import InputError, MismatchError
-from exactring.ingest.options import ColumnFilter, Dialect, PrepareOptions, convert_to_builtin
-from exactring.ingest.prepare import PrepareResult
-from exactring.ingest.sources.listing import Inputs, select_snapshot
-from exactring.object_store import parse_path
-from exactring.replay.result import ReplayResult
-from exactring.saved_state.sources import Step, open_saved_run
-from exactring.scoring import prediction_files
-from exactring.scoring.against import AgainstColumns
-from exactring.scoring.loaded_model import ModelPackage, open_model
-from exactring.scoring.metrics import Metrics
-from exactring.scoring.prediction import Model, evaluate_model, predict_probabilities
-from exactring.scoring.requirements import assign_targets, check_requirements, parse_requirements
-from exactring.scoring.validation import enable_validation
-from exactring.system.decimal_contexts import build_context
-from exactring.tuning.job_writer import InitResult, write_job_file
-from exactring.tuning.next_job import write_next_job_file
+from exactring.system.imports import pause_garbage_collection
+
+with pause_garbage_collection():
+    from exactring.audit.export import export_bundle
+    from exactring.audit.replay import replay_bundle
+    from exactring.audit.run_settings import load_run_settings
+    from exactring.audit.verify import Verification
+    from exactring.cluster.launch.launcher import run_local_cluster
+    from exactring.cluster.launch.local_cluster import LocalClusterSettings
+    from exactring.cluster.settings import RunOptions
+    from exactring.cluster.status import Status, check_final_status
+    from exactring.compat.dispatch import prepare_dataset
+    from exactring.errors import InputError, MismatchError
+    from exactring.ingest.options import ColumnFilter, Dialect, PrepareOptions, convert_to_builtin
+    from exactring.ingest.result import PrepareResult
+    from exactring.ingest.sources.listing import Inputs, select_snapshot
+    from exactring.object_store import parse_path
+    from exactring.replay.result import ReplayResult
+    from exactring.saved_state.sources import Step, open_saved_run
+    from exactring.scoring import prediction_files
+    from exactring.scoring.against import AgainstColumns
+    from exactring.scoring.loaded_model import ModelPackage, open_model
+    from exactring.scoring.metrics import Metrics
+    from exactring.scoring.prediction import Model, evaluate_model, predict_probabilities
+    from exactring.scoring.requirements import (
+        assign_targets,
+        check_requirements,
+        parse_requirements,
+    )
+    from exactring.scoring.validation import enable_validation
+    from exactring.system.decimal_contexts import build_context
+    from exactring.tuning.job_writer import InitResult, write_job_file
+    from exactring.tuning.next_job import write_next_job_file
 
 __all__ = [
     "Dialect",

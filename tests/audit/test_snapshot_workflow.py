@@ -96,16 +96,53 @@ def test_table_without_files_may_be_among_the_inputs(tmp_path):
     assert not rebuild_dataset(bundle, inputs, tmp_path / "rebuilt").warnings
 
 
-@pytest.mark.xfail(strict=True, raises=MismatchError, reason="edited files are paired by order")
-def test_later_version_may_rewrite_each_file_without_its_excluded_records(tmp_path):
+@pytest.mark.parametrize(
+    "keys_per_commit",
+    [
+        1,
+        pytest.param(
+            24, marks=pytest.mark.xfail(strict=True, raises=MismatchError, reason="it merges files")
+        ),
+    ],
+)
+def test_later_version_may_rewrite_each_file_without_its_excluded_records(
+    tmp_path, keys_per_commit
+):
     """A rewritten file has a random name, and so another position in the snapshot."""
     root, parts = tmp_path / "loans", [build_rows(number) for number in range(12)]
     for rows in parts:
         write_deltalake(root, rows, mode="append")
+    erased_keys = [rows["id"][index].as_py() for index in (3, 9) for rows in parts]
+    bundle = build_bundle(tmp_path, root, excluded_filters=[exclude_values("id", *erased_keys)])
+    for start in range(0, len(erased_keys), keys_per_commit):
+        keys = ", ".join(map(repr, erased_keys[start : start + keys_per_commit]))
+        DeltaTable(root).delete(f"id in ({keys})")
+    DeltaTable(root).vacuum(0, dry_run=False, enforce_retention_duration=False)
+    version = DeltaTable(root).version()
+    result = rebuild_dataset(bundle, root, tmp_path / "rebuilt", snapshot=version)
+    assert len(result.unmatched_sources) == len(parts)
+
+
+@pytest.mark.xfail(strict=True, raises=MismatchError, reason="rows are compared in their order")
+def test_later_version_may_reorder_the_rows_of_a_rewritten_file(tmp_path):
+    """deltalake's merge does that, but in no fixed way."""
+    write_deltalake(root := tmp_path / "loans", rows := build_rows(0))
+    erasure = exclude_values("id", rows["id"][0].as_py())
+    bundle = build_bundle(tmp_path, root, excluded_filters=[erasure])
+    write_deltalake(root, rows.take([*range(ROW_COUNT - 1, 0, -1)]), mode="overwrite")
+    assert rebuild_dataset(bundle, root, tmp_path / "rebuilt", snapshot=1).unmatched_sources
+
+
+@pytest.mark.xfail(strict=True, raises=MismatchError, reason="no file names the one it replaces")
+def test_later_iceberg_snapshot_may_rewrite_one_file_in_each_commit(tmp_path):
+    root, parts = tmp_path / "loans", [build_rows(number) for number in range(12)]
+    table = create_iceberg_table(root, parts[0].schema)
+    for rows in parts:
+        table.append(rows)
     erased_keys = [rows["id"][3].as_py() for rows in parts]
     bundle = build_bundle(tmp_path, root, excluded_filters=[exclude_values("id", *erased_keys)])
     for key in erased_keys:
-        DeltaTable(root).delete(f"id = '{key}'")
-    version = DeltaTable(root).version()
-    result = rebuild_dataset(bundle, root, tmp_path / "rebuilt", snapshot=version)
-    assert len(result.unmatched_sources) == len(erased_keys)
+        table.delete(f"id = '{key}'")
+    snapshot = table.current_snapshot().snapshot_id
+    result = rebuild_dataset(bundle, root, tmp_path / "rebuilt", snapshot=snapshot)
+    assert len(result.unmatched_sources) == len(parts)

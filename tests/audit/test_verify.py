@@ -5,6 +5,7 @@ import sys
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
 from exactring.audit.verify import verify_bundle
 from exactring.errors import InputError, MismatchError
@@ -91,6 +92,12 @@ def test_an_edited_entry_names_its_step(bundle):
     path.write_text("".join(lines))
     assert "breaks at step 7" in run_command("verify", bundle, exit_code=4).stderr
     assert "step 7" in run_checker(bundle).stderr
+
+
+def test_an_intact_bundle_with_an_unknown_objective_is_no_mismatch(bundle):
+    forge_job(bundle, model=replace(Bundle(bundle).job.model, objective="hinge"))
+    forge_ledger(bundle)
+    assert "model.objective = 'hinge'" in run_command("verify", bundle, exit_code=2).stderr
 
 
 def test_an_invalid_job_with_a_consistent_chain_is_refused(bundle):

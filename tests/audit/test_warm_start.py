@@ -17,12 +17,13 @@ from exactring.audit.verify import verify_bundle
 from exactring.errors import InputError, MismatchError
 from exactring.ingest.options import ColumnFilter
 from exactring.job.layout import Layout
-from exactring.storage.checkpoints.model_file import ModelFile, write_model_file
+from exactring.storage.checkpoints.model_file import ModelFile
 from exactring.storage.checkpoints.model_stream import ModelStream
 from exactring.storage.checkpoints.parent_model import NEW_ROW, ParentModel, build_row_map
 from tests.support.bundles import train_and_export
 from tests.support.commands import run_command, run_json_command
 from tests.support.jobs import build_job
+from tests.support.model_files import write_model_file
 from tests.support.tables import format_csv
 
 JOB = """steps = 60

@@ -53,6 +53,16 @@ def test_api_is_imported_after_the_main_thread_has_returned(tmp_path, expected):
     assert run_script(tmp_path, LATE_THREAD) == expected
 
 
+@pytest.mark.parametrize("is_enabled", [False, True])
+def test_the_import_keeps_the_collector_state_and_loads_no_stage_of_prepare(is_enabled):
+    code = (
+        f"import gc, sys; {is_enabled} or gc.disable(); import exactring.api; "
+        "print(gc.isenabled(), 'exactring.ingest.prepare' in sys.modules)"
+    )
+    output = subprocess.check_output([sys.executable, "-c", code], timeout=COMMAND_TIMEOUT_S)
+    assert output.decode().split() == [str(is_enabled), "False"]
+
+
 def test_a_coordinator_starts_without_pyarrow():
     code = (
         "import sys, exactring.cli.main, exactring.cluster.coordinator.server, "

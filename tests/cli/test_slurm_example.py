@@ -69,7 +69,7 @@ def test_a_stopped_job_exports_nothing(tmp_path):
     assert not (tmp_path / "bundle").exists()
 
 
-def test_a_stale_bundle_is_moved_aside_and_a_current_one_is_kept(tmp_path):
+def test_a_stale_bundle_is_renamed_and_a_current_one_is_kept(tmp_path):
     job = write_job_file(tmp_path / "job.toml", 12)
     run_command("train", job, "--run-dir", tmp_path / "partial", "--until-step", 5)
     run_command("export", tmp_path / "partial", "--output", tmp_path / "bundle")

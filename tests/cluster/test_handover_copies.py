@@ -123,7 +123,7 @@ def test_renamed_peer_counts_once(create_directories):
     assert (result.staying_count, result.copy_counts) == (1, {"step 7 of the current run": 1})
 
 
-def test_chunks_whose_history_was_set_aside_are_not_released(create_directories):
+def test_chunks_whose_history_was_renamed_are_not_released(create_directories):
     leaver, *others = create_directories([None] * 3)
     leaver.write_chunk(7, 0)
     Replica(leaver.path).rename_corrupt_history()

@@ -123,6 +123,25 @@ def test_copies_wait_for_a_lost_machine_unless_many_shards_are_uncached(exchange
     assert refill_twice(exchange, monkeypatch, elapsed_s=61) == {0, 1, 2}
 
 
+def test_large_second_copies_wait_in_proportion_to_their_total_size(exchange, monkeypatch):
+    monkeypatch.setattr(shard_refill, "LAZY_DELAY_S_PER_BYTE", 60 / exchange.cache.shard_bytes)
+    monkeypatch.setattr(shard_refill, "MAX_PROMPT_SPARE_BYTES", exchange.cache.shard_bytes)
+    exchange.cache.delete_shards([1, 2])
+    exchange.cache.set_share([0], [1, 2])
+    exchange.list_shards = lambda _: {1, 2}
+    assert refill_twice(exchange, monkeypatch, elapsed_s=61) == {0}
+    assert refill_twice(exchange, monkeypatch, elapsed_s=121) == {0, 1, 2}
+
+
+def test_a_second_owner_also_waits_for_a_lost_machine(exchange, monkeypatch):
+    monkeypatch.setattr(shard_refill, "LAZY_DELAY_S_PER_BYTE", 60 / exchange.cache.shard_bytes)
+    exchange.cache.set_share([0, 1, 2], [3])
+    exchange.cache.assigned_at_s[3] -= 600
+    exchange.cache.set_share([0, 1, 2, 3])
+    assert refill_twice(exchange, monkeypatch) == {0, 1, 2}
+    assert refill_twice(exchange, monkeypatch, elapsed_s=61) == {0, 1, 2, 3}
+
+
 def test_a_cold_download_stays_urgent_in_the_next_generation(exchange, monkeypatch):
     monkeypatch.setattr(shard_refill, "LAZY_DELAY_S_PER_BYTE", 1)
     exchange.cache.delete_shards([1])

@@ -46,6 +46,15 @@ def postpone_every_join():
     admission.MAX_POSTPONEMENT_S = 2000
 
 
+def hold_every_join():
+    """Not a bug either: after a failure, a small cluster holds joins and paces copies."""
+    from exactring.cluster.control.copies import repair
+    from exactring.cluster.control.membership.admission import Admission
+
+    repair.MIN_PACED_CHUNK_COUNT = 1
+    Admission._is_join_held = lambda self, *_: self._context.now_s < self._failed_at_s + 60
+
+
 def disable_lease_expiry():
     """Not a bug: only a preemption then replaces the leader."""
     from exactring.cluster.store import election
@@ -139,9 +148,10 @@ def keep_every_checkpoint():
 
 
 def ignore_min_workers():
-    from exactring.cluster.control.membership import recovery
+    from exactring.cluster.control.membership import generation_starter, recovery, recovery_state
 
-    recovery.find_shortage = lambda _, machines: None if len(machines) > 1 else "one machine"
+    for module in (generation_starter, recovery, recovery_state):
+        module.find_shortage = lambda _, machines: None if len(machines) > 1 else "one machine"
 
 
 def flip_bit_in_memory(create_counter=count_across_restarts):
@@ -353,6 +363,7 @@ BUGS = {
     "fixed-suspicion-timeout": fix_suspicion_timeout,
     "endless-lease": disable_lease_expiry,
     "postponed-joins": postpone_every_join,
+    "held-joins": hold_every_join,
     "no-threads": refuse_threads,
     "one-copy-only": keep_one_copy,
     "step-applied-twice": apply_step_twice,

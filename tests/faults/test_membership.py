@@ -9,6 +9,7 @@ from tests.faults.disks import list_events
 from tests.faults.planted_bugs import build_command
 from tests.faults.processes import PRODUCT
 from tests.faults.workloads import Workload
+from tests.support.faults.held_joins import alternate_crashes
 from tests.support.waiting import wait_until
 
 pytestmark = pytest.mark.slow
@@ -161,3 +162,16 @@ def test_a_joiner_that_fails_its_probation_is_named_and_stops_nothing(
     assert len(list_events(cluster, "generation_started")) == generation_count
     cluster.kill_hosts("machine-3")
     cluster.finish()
+
+
+@pytest.mark.parametrize("holder_distance", [1, 3], ids=["source", "other"])
+def test_prefetched_joiner_takes_the_rank_of_the_next_crashed_machine(
+    start_cluster, holder_distance
+):
+    """At a distance of 1, the joiner and one other machine are the last holders of some chunks."""
+    options = (*LARGE_OPTIONS, "--check-mode", "paired")
+    cluster = start_cluster(LARGE_WORKLOAD, machine_count=6, options=options)
+    names = sort_into_holder_order(cluster.machines)
+    alternate_crashes(cluster, names[0], names[holder_distance])
+    cluster.finish()
+    assert_only_memory_was_used(cluster)

@@ -12,6 +12,7 @@ from tests.faults.planted_bugs import build_command
 from tests.faults.recomputation import repeat_with_recomputation
 from tests.faults.scenario import FAILURE_TIMEOUT_S
 from tests.faults.workloads import Workload
+from tests.support.faults.held_joins import alternate_crashes
 from tests.support.faults.object_store_faults import damage_cache, upload_dataset
 from tests.support.s3_server import BUCKET, S3Server, requires_s3
 from tests.support.waiting import wait_until
@@ -46,6 +47,24 @@ def test_machines_fail_during_outages_of_the_store(start_cluster, tmp_path, monk
             server.is_down = False
             cluster.log_fault("object store: up")
             cluster.wait_for_progress()
+        cluster.finish()
+    assert_no_worker_errors(cluster.get_directory("coordinator-0"))
+
+
+def test_held_joins_and_paced_copies_with_pages_pairs_and_a_pilot(
+    start_cluster, tmp_path, monkeypatch
+):
+    with S3Server(tmp_path / "s3") as server:
+        for name, value in server.environment.items():
+            monkeypatch.setenv(name, value)
+        dataset = upload_dataset(server, tmp_path)
+        local = Workload(dataset=dataset, batch_size=2048, numerics_version=3)
+        remote = replace(local, dataset=f"s3://{BUCKET}/dataset")
+        options = "--check-mode", "paired", "--spare-copies", 1
+        cluster = start_cluster(remote, machine_count=7, stable_count=3, options=options)
+        cluster.workload = local
+        alternate_crashes(cluster, *cluster.machines[3::3])
+        wait_until(lambda: any(e["pacing_s"] for e in list_events(cluster, "repair_started")))
         cluster.finish()
     assert_no_worker_errors(cluster.get_directory("coordinator-0"))
 

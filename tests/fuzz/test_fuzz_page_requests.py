@@ -38,7 +38,7 @@ def test_an_edited_request_is_refused_or_answered_with_its_pages(fuzzer, tmp_pat
         frame = mutate_msgpack(random, msgspec.msgpack.encode(random.choices(requests, [9, 1])[0]))
         frames, answers, request = [b"", frame], [], None  # the empty frame ends the connection
         connection = SimpleNamespace(
-            socket=SimpleNamespace(settimeout=lambda _: None),
+            socket=SimpleNamespace(settimeout=lambda _: None, setsockopt=lambda *_: None),
             receive_frame=lambda _: frames.pop(),
             send_frame=answers.append,
         )

@@ -17,6 +17,7 @@ from exactring.errors import InputError
 from exactring.ingest.options import Dialect
 from exactring.ingest.sources.listing import list_sources
 from exactring.ingest.sources.request import ReadRequest
+from exactring.ingest.sources.source_reader import READERS
 from tests.support.tables import assert_batches_equal, build_loan_columns, format_csv
 
 COLUMNS = build_loan_columns()
@@ -206,6 +207,12 @@ def test_bad_files_are_refused(preparer, tmp_path):
     ]:
         with pytest.raises(InputError, match=message):
             preparer.prepare_inputs(inputs)
+
+
+def test_a_registered_reader_overrides_the_unsupported_suffixes(preparer, monkeypatch):
+    monkeypatch.setitem(READERS, "orc", READERS["parquet"]._replace(name_pattern=r".*\.orc"))
+    (source,) = list_sources(preparer.write_file("ORC", "loans.orc"), pytest.fail)
+    assert source.format == "orc"
 
 
 @pytest.mark.parametrize("seed", range(60))

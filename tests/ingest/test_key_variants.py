@@ -1,6 +1,5 @@
 """An excluded key stays excluded when an export spells it differently."""
 
-import pyarrow as pa
 import pytest
 
 from exactring.compat.job_loading import load_job
@@ -8,8 +7,9 @@ from exactring.compat.readers.exclusions.carried_exclusions import digest_tokens
 from exactring.datasets.manifest import OTHER_CATEGORY
 from exactring.errors import InputError
 from exactring.ingest.keys.key_folding import fold_keys
-from exactring.ingest.options import ColumnFilter, Dialect
+from exactring.ingest.options import Dialect
 from exactring.ingest.values.text import build_text_array
+from tests.support.ingest.key_variants import build_table, list_excluded
 
 SPELLINGS = [
     ["7", "00007", "007", "'007", '="00007"', " 7.0"],
@@ -20,24 +20,6 @@ SPELLINGS = [
     ["true", "1", "Y", "Yes", "1.0"],
     ["Müller GmbH", "MÜLLER  GMBH"],
 ]
-
-
-def build_table(keys):
-    """Each key has the rows i and i + len(keys), and an employer of its own."""
-    rows = [*enumerate(keys)] * 2
-    return pa.table(
-        {
-            "loan": [key for _, key in rows],
-            "employer": [f"E{index}" for index, _ in rows],
-            "default": [index < len(keys) for index in range(len(rows))],
-        }
-    )
-
-
-def list_excluded(preparer, inputs, values=(), **options):
-    filters = [ColumnFilter(column="loan", values=values)] if values else []
-    result = preparer.prepare_inputs(inputs, keys=["loan"], excluded_filters=filters, **options)
-    return [index for bounds in result.manifest.excluded_ranges for index in range(*bounds)]
 
 
 def test_folded_forms_are_those_of_the_stored_digests():

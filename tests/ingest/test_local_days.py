@@ -11,9 +11,7 @@ from tests.support.exclusions import (
     write_bundle_preprocessing,
 )
 from tests.support.ingest.exact_exclusions import select_rows
-from tests.support.ingest.local_days import DAYS, MIDNIGHTS
-
-FILTERS = [exclude_values("id", DAYS[1]), exclude_range("id", "2020-03-15", "2020-03-15T12:00")]
+from tests.support.ingest.local_days import DAYS, FILTERS, MIDNIGHTS
 
 
 @pytest.mark.parametrize("role", ["keys", "ignore"])

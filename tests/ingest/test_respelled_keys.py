@@ -5,19 +5,7 @@ import pytest
 from exactring.ingest.options import Dialect
 from tests.support.exclusions import exclude_values, write_bundle_preprocessing
 from tests.support.ingest.exact_exclusions import select_rows
-from tests.support.ingest.respelled_keys import prepare_released_exclusion
-
-GUID = "123e4567-e89b-12d3-a456-426614174000"
-PAIRS = [
-    ("4100-5678", "41005678"),
-    ("0012 3456", "00123456"),
-    ("100.456.789-10", "10045678910"),
-    ("12.345.678/0001-95", "12345678000195"),
-    ("LN/2020/4100", "LN20204100"),
-    ("LN/2020/4100", "ln-2020-4100"),
-    ("LN/4100", "LN4100"),
-    (f"{{{GUID}}}", GUID.upper()),
-]
+from tests.support.ingest.respelled_keys import PAIRS, prepare_released_exclusion
 
 
 @pytest.mark.parametrize(("key", "variant"), [*PAIRS, *(pair[::-1] for pair in PAIRS)])

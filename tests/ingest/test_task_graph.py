@@ -138,3 +138,15 @@ def test_merged_samples_and_counts_equal_those_of_one_sequential_pass(
     assert actual.manifest.preprocessing == expected.manifest.preprocessing
     assert_batches_equal(preparer.read_records(), expected_records)
     assert sample_again.called  # for the bureau score
+
+
+def test_the_sizes_of_stacks_and_blocks_change_no_hash(preparer, monkeypatch):
+    excluded = exclude_values("loan", *(f"L{index}" for index in range(0, ROW_COUNT, 50)))
+    options = OPTIONS | {"excluded_filters": [excluded]}
+    expected = preparer.prepare_inputs(table := build_table(0), None, 1, **options)
+    monkeypatch.setattr("exactring.ingest.features.worker_files", mock.Mock())  # as in a process
+    monkeypatch.setattr("exactring.ingest.features._MAX_STACK_CELL_COUNT", 2 * ROW_COUNT)
+    monkeypatch.setattr("exactring.ingest.keys.forms._BLOCK_VALUE_COUNT", 5)
+    monkeypatch.setattr("exactring.ingest.fit.vocabularies.stage._HASHED_BLOCK_KEY_COUNT", 7)
+    monkeypatch.setattr("exactring.ingest.scan.parsed_rows.MAX_CACHE_BYTES", 0)
+    assert preparer.prepare_inputs(table, None, 1, **options) == expected

@@ -137,9 +137,10 @@ def test_released_model_keeps_a_known_code_beside_decimal_commas(preparer):
 
 
 @pytest.mark.xfail(strict=True, reason="the known key 2 may be that of the code 2.000")
-def test_released_model_reads_an_unknown_grouped_category_as_unknown(preparer):
-    prepare_keys(preparer, [2, 7], ".", dialect=RELEASED)
-    assert encode_cells(preparer, ["2.000"], ["21,5"], ";") == [OTHER_CATEGORY]
+@pytest.mark.parametrize(("version", "age"), [(3, "21,5"), (4, "21")])
+def test_released_model_reads_an_unknown_grouped_category_as_unknown(preparer, version, age):
+    prepare_keys(preparer, [2, 7], ".", dialect=Dialect(reader_version=version))
+    assert encode_cells(preparer, ["2.000"], [age], ";") == [OTHER_CATEGORY]
 
 
 @pytest.mark.xfail(strict=True, reason="training stored one key for 2.000 and 2")
@@ -147,6 +148,13 @@ def test_released_training_with_decimal_commas_keeps_2000_apart_from_2(preparer)
     source = preparer.write_file(format_table(["2.000", "2"] * 2, ";", rate=["1,5", "2,5"] * 2))
     preparer.prepare_inputs(source, categorical=["id"], dialect=RELEASED)
     assert len(set(preparer.encode_inputs(source).categories[:, 0])) == 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it applies no mark to keys")
+def test_released_training_with_decimal_commas_has_one_key_for_a_whole_number(preparer):
+    source = preparer.write_file(format_table(["2,0", "2"] * 2, ";", rate=["1,5", "2,5"] * 2))
+    preparer.prepare_inputs(source, categorical=["id"], dialect=RELEASED)
+    assert len(set(preparer.encode_inputs(source).categories[:, 0])) == 1
 
 
 def test_shape_of_training_needs_no_mark(preparer):

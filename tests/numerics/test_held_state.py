@@ -9,7 +9,7 @@ from exactring.job.arrays import SparseRows
 from exactring.job.layout import Layout
 from exactring.job.spec import OptimizerSpec
 from exactring.numerics.held_state import HeldState
-from exactring.numerics.weights_hash import hash_master_chunk
+from exactring.numerics.weights_hash import hash_master_chunk, hash_master_chunks
 from tests.support.held_states import (
     apply_totals,
     assert_equal_to_reference,
@@ -65,6 +65,14 @@ def test_state_and_incremental_hash_equal_the_reference():
 def test_chunk_digest_at_every_tree_depth(value_count):
     master = np.random.default_rng(value_count).integers(-(2**31), 2**31, value_count, np.int32)
     assert hash_master_chunk(master) == hash_chunk(master.tobytes())
+
+
+def test_a_batch_of_chunks_has_the_digests_of_each():
+    content = np.random.default_rng(0).bytes(1 << 19)
+    extents = (0, 256), (1, 128), (4096, 65536), (8, 129)  # the byte offset and the value count
+    masters = [np.frombuffer(content, np.int32, count, offset) for offset, count in extents]
+    masters.append(masters[2][::2])
+    assert hash_master_chunks(masters) == b"".join(hash_chunk(x.tobytes()) for x in masters)
 
 
 def test_differences_lead_from_the_old_to_the_new_compute_bytes():

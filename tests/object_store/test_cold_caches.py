@@ -20,6 +20,7 @@ from exactring.job.spec import SyntheticSpec
 from exactring.numerics.sampling.schedule import Schedule
 from exactring.object_store import StoreUnavailableError, parse_path
 from exactring.replay.intervals.step_pages import StepPages
+from exactring.step.assignments import MOVE_DELAY_STEP_COUNT
 from exactring.system.background import start_daemon_call
 from tests.support.s3_server import BUCKET, S3Server, requires_s3
 from tests.support.tables import assert_batches_equal
@@ -151,6 +152,29 @@ def test_interval_requests_the_next_step_ahead_and_survives_faults(stored, monke
     assert_step_records(pages, stored, 3)
 
 
+def test_only_a_part_that_is_on_time_uses_the_paced_threads(stored, monkeypatch, tmp_path):
+    stored[0].configure_clients(monkeypatch)
+    monkeypatch.setattr(page_windows, "MAX_MARGIN_RECORD_COUNT", 0)
+    monkeypatch.setattr(page_prefetch, "_PERMIT_TIMEOUT_S", 0.01)
+    job, executors, fill_rows = stored[1], [], PageExchange.fill_rows
+    monkeypatch.setattr(
+        PageExchange, "fill_rows", lambda *x: executors.append(x[3]) or fill_rows(*x)
+    )
+    prefetcher = PagePrefetcher(job, Schedule(job), LOCATION, tmp_path, None)
+    peers = Peers([Member("machine", "127.0.0.1", 0, 1, True)], 0, None, Cancellation())
+    try:
+        prefetcher.begin_generation(peers)
+        prefetcher.wait_for_slice(1, 0, range(64))
+        prefetcher._streams[True].prefetch.future.result(30)
+        assert executors == [None, prefetcher._generation.paced_threads]
+        monkeypatch.setattr(page_prefetch, "_PERMIT_TIMEOUT_S", 600)
+        prefetcher.wait_for_slice(2, 64, range(64))
+        assert_step_records(prefetcher.wait_for_slice(4, 192, range(64)), stored, 4)
+        assert executors[2:] == [None]
+    finally:
+        peers.cancellation.cancel()
+
+
 def test_bulk_slices_fetch_few_unused_pages_and_only_while_the_network_is_idle(
     stored, monkeypatch, tmp_path
 ):
@@ -183,3 +207,30 @@ def test_bulk_slices_fetch_few_unused_pages_and_only_while_the_network_is_idle(
     finally:
         peers.cancellation.cancel()
     assert sum(page_counts) < 1.05 * used_count
+
+
+@pytest.mark.parametrize("announcing_step", range(10, 14))
+def test_announced_move_of_a_bulk_slice_fetches_only_whole_windows(
+    stored, monkeypatch, tmp_path, announcing_step
+):
+    stored[0].configure_clients(monkeypatch)
+    monkeypatch.setattr(page_windows, "MAX_MARGIN_RECORD_COUNT", 0)
+    job = replace(stored[1], steps=30, global_batch_size=1024)
+    schedule, fetched, allocate_window = Schedule(job), [], page_prefetch.allocate_window
+    monkeypatch.setattr(
+        page_prefetch, "allocate_window", lambda *x: fetched.append(x[2]) or allocate_window(*x)
+    )
+    prefetcher = PagePrefetcher(job, schedule, LOCATION, tmp_path, None)
+    peers = Peers([Member("machine", "127.0.0.1", 0, 1, True)], 0, None, Cancellation())
+    prefetcher.begin_generation(peers)
+    first_step = announcing_step + MOVE_DELAY_STEP_COUNT + 1
+    slices = {s: range(300) if s < first_step else range(200, 700) for s in range(1, job.steps + 1)}
+    try:
+        for step, positions in slices.items():
+            prefetcher.wait_for_slice(step, schedule.find_cursor(step - 1), positions)
+            prefetcher.notify_idle_network()
+            if step == announcing_step:
+                prefetcher.announce_slice(first_step, slices[first_step], is_own=True)
+    finally:
+        peers.cancellation.cancel()
+    assert [(s, extent.positions) for extent in fetched for s in extent.steps] == [*slices.items()]

@@ -1,6 +1,5 @@
 """Tasks store the parts of a dataset straight in its prefix."""
 
-import itertools
 from contextlib import contextmanager, nullcontext
 from unittest import mock
 
@@ -44,17 +43,6 @@ def output(server, monkeypatch, tmp_path):
     server.configure_clients(monkeypatch)
     use_small_groups(monkeypatch)
     return parse_path(f"s3://{BUCKET}/{tmp_path.name}")
-
-
-@pytest.fixture
-def use_separate_hosts(monkeypatch, tmp_path):
-    directories = (tmp_path / f"host-{number}" for number in itertools.count())
-
-    def create_host_directory():
-        (path := next(directories)).mkdir()
-        return str(path)
-
-    monkeypatch.setattr("tempfile.gettempdir", create_host_directory)
 
 
 @contextmanager

@@ -18,21 +18,10 @@ from tests.support.object_store.object_store_writers import (
     write_bundle,
     write_dataset,
 )
-from tests.support.s3_server import BUCKET, S3Server, requires_s3
+from tests.support.s3_server import BUCKET, requires_s3
 from tests.support.tables import assert_batches_equal
 
 pytestmark = requires_s3
-
-
-@pytest.fixture(scope="module")
-def running_server(tmp_path_factory):
-    with S3Server(tmp_path_factory.mktemp("s3")) as server:
-        yield server
-
-
-@pytest.fixture
-def server(running_server, monkeypatch):
-    return running_server.configure_clients(monkeypatch)
 
 
 def damage_uploads(monkeypatch, directory, damaged_count):

@@ -20,7 +20,7 @@ from exactring.saved_state.bundle import Bundle
 from exactring.storage.backups.shards import read_file
 from exactring.storage.checkpoints.model_file import MODEL_FILE_NAME, ModelFile
 from tests.support.commands import run_command, run_json_command
-from tests.support.s3_server import BUCKET, S3Server, requires_s3
+from tests.support.s3_server import BUCKET, requires_s3
 from tests.support.tables import build_loan_columns
 
 pytestmark = requires_s3
@@ -42,12 +42,6 @@ def fail_requests(server, is_affected, fault, count=None):
     server.inject_fault = lambda request: (
         fault if is_affected(request) and next(numbers) <= (count or float("inf")) else None
     )
-
-
-@pytest.fixture(scope="module")
-def running_server(tmp_path_factory):
-    with S3Server(tmp_path_factory.mktemp("s3")) as server:
-        yield server
 
 
 @pytest.fixture

@@ -7,23 +7,12 @@ import pyarrow.parquet as pq
 import pytest
 
 from exactring.object_store import operations, parse_path
-from tests.support.s3_server import BUCKET, S3Server, requires_s3
+from tests.support.s3_server import BUCKET, requires_s3
 from tests.support.tables import build_loan_columns, format_csv
 
 pytestmark = requires_s3
 
 URL = f"s3://{BUCKET}"
-
-
-@pytest.fixture(scope="module")
-def running_server(tmp_path_factory):
-    with S3Server(tmp_path_factory.mktemp("s3")) as server:
-        yield server
-
-
-@pytest.fixture
-def server(running_server, monkeypatch):
-    return running_server.configure_clients(monkeypatch)
 
 
 def inject_once(server, kind, fault, request_index=0):

@@ -14,28 +14,14 @@ from tests.support.object_store.object_store_writers import (
     write_bundle,
     write_dataset,
 )
-from tests.support.s3_server import BUCKET, S3Server, requires_s3
+from tests.support.s3_server import BUCKET, requires_s3
 
 pytestmark = requires_s3
 PART_BYTES = 5 << 20
 
 
-@pytest.fixture(scope="module")
-def running_server(tmp_path_factory):
-    with S3Server(tmp_path_factory.mktemp("s3")) as server:
-        yield server
-
-
 @pytest.fixture
-def server(running_server, monkeypatch, tmp_path):
-    numbers = itertools.count()
-
-    def create_host_directory():
-        """Commands of two hosts share no staging directory, and so no lock."""
-        (path := tmp_path / f"host-{next(numbers)}").mkdir()
-        return str(path)
-
-    monkeypatch.setattr("tempfile.gettempdir", create_host_directory)
+def server(running_server, monkeypatch, use_separate_hosts):
     monkeypatch.setattr(operations, "_PART_BYTES", PART_BYTES)
     return running_server.configure_clients(monkeypatch)
 

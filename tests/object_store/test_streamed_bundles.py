@@ -4,25 +4,21 @@ import collections
 
 import pytest
 
+from exactring import api
 from exactring.audit import export
 from exactring.audit.export import export_bundle
 from exactring.audit.verify import verify_bundle
 from exactring.errors import MismatchError
 from exactring.object_store import parse_path
 from exactring.object_store.client import WRITE_LIMITS, open_client
+from exactring.saved_state.bundle_writer import BundleWriter
 from exactring.saved_state.sources import open_saved_run
 from exactring.scoring.prediction import Model
 from tests.support.audit.rebuild import JOB, build_bundle, build_rows
-from tests.support.s3_server import BUCKET, S3Server, requires_s3
+from tests.support.s3_server import BUCKET, requires_s3
 
 pytestmark = requires_s3
 PART_BYTES = 5 << 20
-
-
-@pytest.fixture(scope="module")
-def running_server(tmp_path_factory):
-    with S3Server(tmp_path_factory.mktemp("s3")) as server:
-        yield server
 
 
 @pytest.fixture
@@ -94,3 +90,21 @@ def test_failed_export_aborts_its_uploads(server, bundle, monkeypatch):
     counts = collections.Counter(request.kind for request in server.requests)
     assert counts["CREATE"] == counts["ABORT"] == 2
     assert not output.exists()
+
+
+def test_bitmap_larger_than_a_part_is_exported(server, tmp_path, monkeypatch):
+    monkeypatch.setattr("exactring.ingest.keys.selected_records.MAX_PACKED_RANGE_COUNT", 1)
+    erasures = api.ColumnFilter(column="id", values=["L1", "L3", "L5"])
+    local = build_bundle(tmp_path, build_rows(0), keys=["id"], excluded_filters=[erasures])
+    (bitmap,) = local.glob("preprocessing/excluded-*.bin")
+    # The store accepts a part under 5 MiB only as the last one of its file.
+    write_file = BundleWriter.write_file
+
+    def write_one_piece(writer, name, contents, **options):
+        write_file(writer, name, [b"".join(contents)], **options)
+
+    monkeypatch.setattr(BundleWriter, "write_file", write_one_piece)
+    monkeypatch.setattr("exactring.saved_state.bundle_writer.PART_BYTES", bitmap.stat().st_size)
+    output = parse_path(f"s3://{BUCKET}/bitmap")
+    assert export_bundle(local.with_name("run"), output) == verify_bundle(output)
+    assert verify_bundle(output) == verify_bundle(local)

@@ -17,20 +17,9 @@ from tests.support.ingest.snapshots import (
     list_iceberg_files,
     read_rows,
 )
-from tests.support.s3_server import BUCKET, S3Server, requires_s3
+from tests.support.s3_server import BUCKET, requires_s3
 
 pytestmark = requires_s3
-
-
-@pytest.fixture(scope="module")
-def running_server(tmp_path_factory):
-    with S3Server(tmp_path_factory.mktemp("s3")) as server:
-        yield server
-
-
-@pytest.fixture
-def server(running_server, monkeypatch):
-    return running_server.configure_clients(monkeypatch)
 
 
 def write_delta_table(root):

@@ -11,16 +11,10 @@ from exactring import api
 from exactring.object_store import parse_path
 from exactring.object_store.whole_downloads import WholeDownloads
 from tests.support.audit.rebuild import build_bundle
-from tests.support.s3_server import BUCKET, S3Server, requires_s3
+from tests.support.s3_server import BUCKET, requires_s3
 from tests.support.scoring import JOB, build_rows, use_small_tasks
 
 pytestmark = requires_s3
-
-
-@pytest.fixture(scope="module")
-def running_server(tmp_path_factory):
-    with S3Server(tmp_path_factory.mktemp("s3")) as server:
-        yield server
 
 
 @pytest.fixture

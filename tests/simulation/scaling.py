@@ -22,6 +22,15 @@ def count_events(world, name):
     return sum(f" {name} " in line for line in world.trace)
 
 
+def find_last_event_time_s(world, name):
+    return float(next(line for line in reversed(world.trace) if f" {name} " in line).split()[0])
+
+
+def list_generation_end_reasons(world):
+    lines = (line for line in world.trace if " generation_ended " in line)
+    return [line.split("'reason': '")[1].split("'")[0] for line in lines]
+
+
 def run_until_event(world, name):
     """Run until a leader logs the event name once more."""
     expected_count, deadline_s = count_events(world, name) + 1, world.clock.now_s + PHASE_TIMEOUT_S

@@ -10,7 +10,7 @@ from exactring.cluster.control import events
 from exactring.cluster.control.commit import saves
 from exactring.cluster.control.copies import spare_saves
 from exactring.job.layout import STATE_BYTES_PER_VALUE, Layout
-from tests.simulation.scaling import kill_machines, run_until_event
+from tests.simulation.scaling import find_last_event_time_s, kill_machines, run_until_event
 from tests.simulation.world import run_for
 from tests.support.simulation.correlated_faults import (
     count_fewest_copies,
@@ -42,6 +42,15 @@ def test_loss_of_one_of_three_zones_recomputes_no_saved_step(machine_count, is_l
     run_for(world, 1.1)
     assert world.published.record.step > start_step >= saved_step
     assert get_start_step(world) >= saved_step
+
+    def has_all_replicas():
+        counts = (len(list_holders(world, chunk)) for chunk in range(world.chunk_count))
+        return min(counts) >= min(3, len(world.workers))
+
+    world.clock.run_until(world.clock.now_s + 1, has_all_replicas)
+    assert has_all_replicas()
+    world.clock.run_until(find_last_event_time_s(world, "generation_started") + 2)
+    assert world.published.record.step > get_start_step(world) >= saved_step
 
 
 def list_zone_machines(world, zone):

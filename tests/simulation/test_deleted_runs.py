@@ -48,9 +48,8 @@ def create_stale_copy(machine_count, evidence="record"):
     return world, store, deleted
 
 
-def resume_deleted_run(monkeypatch, machine_count, is_store_old):
-    """Return the deleted run's id, and the ids of all answers with a step since the deletion."""
-    world, store, deleted = create_stale_copy(machine_count)
+def record_run_ids(monkeypatch, world, deleted):
+    """Return a set that collects the ids of all later answers with a step."""
     check_status, run_ids = world._check_status, set()
 
     def record_run_id(host, highest_earlier_step, status):
@@ -59,51 +58,82 @@ def resume_deleted_run(monkeypatch, machine_count, is_store_old):
             assert status.run_id != deleted.run_id or status.saved_step >= deleted.step
         check_status(host, highest_earlier_step, status)
 
-    if is_store_old:
-        restore_store(world, store)
-    else:
-        restart_coordinator(world, is_store_lost=True)
-    world.published = None  # the ledger is recomputed
     monkeypatch.setattr(world, "_check_status", record_run_id)
-    start_machines(world, sorted(world.workers))
+    return run_ids
+
+
+def expect_new_run_id(world):
+    world.published, world._highest_read_step = None, -1  # World checks the steps of one run_id
+
+
+def finish_after_second_store_loss(world):
     run_until_step(world, 40)
     restart_coordinator(world, is_store_lost=True)
     run_until_step(world, STEP_COUNT)
-    return deleted.run_id, run_ids
 
 
 @pytest.mark.parametrize("machine_count", [3, 4, 5])
 @pytest.mark.parametrize("is_store_old", [False, True])
 def test_deleted_run_keeps_its_id_and_its_step(monkeypatch, machine_count, is_store_old):
-    run_id, run_ids = resume_deleted_run(monkeypatch, machine_count, is_store_old)
-    assert run_ids == {run_id}
+    world, store, deleted = create_stale_copy(machine_count)
+    if is_store_old:
+        restore_store(world, store)
+    else:
+        restart_coordinator(world, is_store_lost=True)
+    world.published = None  # the ledger is recomputed
+    run_ids = record_run_ids(monkeypatch, world, deleted)
+    start_machines(world, sorted(world.workers))
+    finish_after_second_store_loss(world)
+    assert run_ids == {deleted.run_id}
 
 
 @pytest.mark.parametrize("machine_count", [3, 4, 5])
-def test_stale_copy_without_a_tombstone_resumes_only_after_retire(machine_count):
+def test_new_run_begins_if_the_last_step_cannot_be_recomputed(monkeypatch, machine_count):
+    world, _, deleted = create_stale_copy(machine_count, evidence="other_job")
+    restart_coordinator(world, is_store_lost=True)
+    expect_new_run_id(world)
+    run_ids = record_run_ids(monkeypatch, world, deleted)
+    start_machines(world, sorted(world.workers))
+    finish_after_second_store_loss(world)
+    assert len(run_ids) == 1 and deleted.run_id not in run_ids
+
+
+@pytest.mark.parametrize("machine_count", [3, 4, 5])
+def test_stale_copy_without_a_tombstone_resumes_only_after_retire(monkeypatch, machine_count):
     world, _, deleted = create_stale_copy(machine_count, evidence=None)
     restart_coordinator(world, is_store_lost=True)
+    run_ids = record_run_ids(monkeypatch, world, deleted)
     start_machines(world, names := sorted(world.workers))
     run_for(world, 20)
     assert read_saved_step(world) is None and world.published.record == deleted
     assert get_leader(world).get_status(False).missing_machines == tuple(names[1:])
     coordinator = world.coordinators["coordinator-0"]
     assert not coordinator.retire_machines(names[1:])
-    world.published, world._highest_read_step = None, -1  # the operator accepts the older step
+    expect_new_run_id(world)
     assert coordinator.retire_machines(names[1:], accepts_unknown_saves=True)
     run_until_step(world, 40)
     assert list_voters(world) == names  # their new disks are not retired
-    run_until_step(world, STEP_COUNT)
+    finish_after_second_store_loss(world)
+    assert len(run_ids) == 1 and deleted.run_id not in run_ids
 
 
 @pytest.mark.parametrize("machine_count", [3, 4, 5])
-def test_old_store_of_a_deleted_run_is_refused_without_its_last_revision(machine_count):
+def test_old_store_of_a_deleted_run_is_refused_without_its_last_revision(
+    monkeypatch, machine_count
+):
     world, store, deleted = create_stale_copy(machine_count, evidence="other_job")
     restore_store(world, store)
+    run_ids = record_run_ids(monkeypatch, world, deleted)
     start_machines(world, world.workers)
     with pytest.raises(AssertionError, match=f"exported at step {deleted.step} .* and deleted"):
         run_for(world, 20)  # World raises the failure of a job
-    assert world.published.record == deleted
+    assert world.published.record == deleted and not run_ids
+    kill_machines(world, world.workers)
+    restart_coordinator(world, is_store_lost=True)  # the empty --run-dir that the error asks for
+    expect_new_run_id(world)
+    start_machines(world, world.workers)
+    finish_after_second_store_loss(world)
+    assert len(run_ids) == 1 and deleted.run_id not in run_ids
 
 
 @pytest.mark.parametrize(("is_store_lost", "empty_disk_count"), [(True, 1), (False, 2)])

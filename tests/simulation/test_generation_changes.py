@@ -7,17 +7,15 @@ from exactring.cluster.control.membership import admission
 from tests.simulation.scaling import (
     count_events,
     create_large_world,
+    find_last_event_time_s,
     kill_machines,
+    list_generation_end_reasons,
     run_until_event,
 )
 from tests.simulation.world import run_for
 from tests.support.simulation.gray_failures import get_status
 
 MACHINE_COUNT = 100
-
-
-def find_last_event_time_s(world, name):
-    return float(next(line for line in reversed(world.trace) if f" {name} " in line).split()[0])
 
 
 def test_plan_after_a_crash_waits_for_no_tick():
@@ -41,6 +39,10 @@ def world_with_joiner():
     kill_machines(world, [name])
     run_until_event(world, "training_resumed")
     run_until_event(world, "training_resumed")
+    assert list_generation_end_reasons(world) == [
+        f"worker 0 of {name} was lost",
+        "chunks were moved",
+    ]
     world.is_ring_stalled = True  # so that the job does not finish
     world.start_workers(name)
     run_until_event(world, "preparation_finished")
@@ -54,10 +56,10 @@ def test_joiners_enter_with_the_change_of_the_next_crash(world_with_joiner):
     world.add_machine()
     run_until_event(world, "preparation_finished")
     world.is_ring_stalled = False
-    kill_machines(world, [max(world.workers)])
+    kill_machines(world, [name := max(world.workers)])
     run_until_event(world, "training_resumed")
     assert get_status(world).machine_count == MACHINE_COUNT
-    assert count_events(world, "generation_ended") == 3
+    assert list_generation_end_reasons(world)[2:] == [f"worker 0 of {name} was lost"]
     run_until_event(world, "saved")
 
 
@@ -93,6 +95,7 @@ def test_joiner_that_misses_the_preparation_of_many_follows_them_but_a_later_one
         world.clock.now_s + 4, lambda: count_events(world, "training_resumed") == 5
     )
     assert get_status(world).machine_count == MACHINE_COUNT + 21
+    assert list_generation_end_reasons(world)[2:] == ["workers joined"] * 2
     world.add_machine()
     run_until_event(world, "preparation_started")
     lines = [line for line in world.trace if " preparation_started " in line]

@@ -11,7 +11,9 @@ from tests.simulation.clock import Clock
 from tests.simulation.disk import Disk
 from tests.simulation.scaling import (
     count_events,
+    find_last_event_time_s,
     kill_machines,
+    list_generation_end_reasons,
     run_until_event,
 )
 from tests.simulation.world import STEP_COUNT, run_for
@@ -67,6 +69,39 @@ def test_machine_that_does_not_slow_the_job_is_kept(one_fields, other_fields):
     assert world.final_status.saved_step == STEP_COUNT
 
 
+def steal_time(world, worst_share):
+    shares = [worst_share, worst_share, 0.27, 0.24, 0.22, 0.19, 0.19]
+    by_name = dict(zip(sorted(world.workers), shares, strict=False))
+    world.create_heartbeat = lambda name: Heartbeat(
+        0.0, usage=replace(WAITING, suspended_s=by_name.get(name, 0.0))
+    )
+
+
+@pytest.mark.parametrize("has_joiner", [False, True])
+@pytest.mark.parametrize("seed", range(15))
+@pytest.mark.parametrize(("worst_share", "evicted_count"), [(0.3, 0), (0.6, 2)])
+def test_stolen_time_is_judged_at_any_phase_with_late_messages_and_joiners(
+    worst_share, evicted_count, seed, has_joiner
+):
+    """Late messages also make some of the first machines join late, which restarts the windows."""
+    world, _ = create_training_world(64, seed=seed)
+    steal_time(world, worst_share)
+    expected_names, start_s = set(sorted(world.workers)[:evicted_count]), world.clock.now_s
+    if has_joiner:
+        world.add_machine()
+    leader = get_leader(world)
+    world.clock.run_until(start_s + 5, leader._state.roster.list_quarantined)
+    resumed_at_s = max(start_s, find_last_event_time_s(world, "training_resumed"))
+    run_for(world, 0.1)
+    assert list_quarantined(world) == expected_names
+    reasons = [item for item in list_generation_end_reasons(world) if item != "workers joined"]
+    assert len(reasons) == min(1, evicted_count)
+    if evicted_count:  # three windows of 0.6 s and a tick; a join's duration raises the tolerance
+        window_count = 4 if resumed_at_s > start_s else 3
+        evicted_at_s = find_last_event_time_s(world, "quarantined")
+        assert evicted_at_s - resumed_at_s <= 0.6 * window_count + 0.05
+
+
 def run_until_window_starts(world):
     health, start_s = get_leader(world)._state.recovery.health, world.clock.now_s
 
@@ -88,11 +123,7 @@ def test_machines_with_stolen_time_are_evicted_together_or_not_at_all(
     assert get_status(world).machine_count == 64
     run_until_window_starts(world)
     run_for(world, 0.11)  # the third window of 0.6 s then ends within 1.7 s
-    shares = [worst_share, worst_share, 0.27, 0.24, 0.22, 0.19, 0.19]
-    by_name = dict(zip(sorted(world.workers), shares, strict=False))
-    world.create_heartbeat = lambda name: Heartbeat(
-        0.0, usage=replace(WAITING, suspended_s=by_name.get(name, 0.0))
-    )
+    steal_time(world, worst_share)
     run_for(world, 1.7 if evicted_count else 2.4)
     assert list_quarantined(world) == set(sorted(world.workers)[:evicted_count])
     assert count_events(world, "generation_ended") == min(1, evicted_count)

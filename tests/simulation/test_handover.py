@@ -4,7 +4,7 @@ import pytest
 
 from exactring.cluster.control import events
 from exactring.cluster.control.health.findings import Finding
-from tests.simulation.scaling import count_events
+from tests.simulation.scaling import count_events, kill_machines
 from tests.simulation.world import run_for
 from tests.support.simulation.correlated_faults import (
     count_fewest_copies,
@@ -116,6 +116,25 @@ def test_leaving_machines_wait_for_a_crashed_one_until_their_deadline(
     handed_over_names = [name for name in leaving_names if repr(name) in lines]
     assert handed_over_names == ([] if restart_delay_s == 1000 else leaving_names)
     assert list_exit_codes(world, leaving_names) == [0 if handed_over_names else 6] * 3
+
+
+@pytest.mark.parametrize(("restart_delay_s", "handover_count"), [(28, 1), (1000, 0)])
+def test_ended_job_expects_a_crashed_machine_for_30_s_and_then_dismisses_the_leaving_ones(
+    restart_delay_s, handover_count
+):
+    """The notice comes so late that the machines' own deadline, at 40 s, decides nothing."""
+    world = create_world(5, until_step=20)
+    world.clock.run_until(60, lambda: world.stopped_status)
+    run_for(world, 5)
+    crashed_name, _, *leaving_names = sorted(world.workers)
+    kill_machines(world, [crashed_name])
+    crashed_at_s = world.clock.now_s
+    world.clock.call_later(restart_delay_s, world.start_workers, crashed_name)
+    run_for(world, 15)
+    terminate_machines(world, leaving_names, 60)
+    assert 0 <= world.clock.now_s - crashed_at_s - min(restart_delay_s, 30) < 1
+    assert count_events(world, "handover_finished") == handover_count
+    assert list_exit_codes(world, leaving_names) == [6] * 3  # an idle run keeps three voters
 
 
 @pytest.mark.parametrize(("step_count", "min_duration_s"), [(2000, 25), (20, 0)])

@@ -166,7 +166,7 @@ def test_no_event_makes_a_new_leader_hash_the_whole_ledger(world, monkeypatch):
             patch.setattr(entry, "compute_chain_hash", count_hash)
             return handle(*arguments)
 
-    monkeypatch.setattr(protocol, "ENTRIES_PER_PAGE", 10)
+    monkeypatch.setattr(protocol.base, "ENTRIES_PER_PAGE", 10)
     monkeypatch.setattr(Leader, "handle", handle_counted)
     restart_coordinator(world, is_store_lost=True)
     run_until_step(world, 130)

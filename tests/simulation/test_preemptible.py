@@ -15,40 +15,23 @@ from tests.support.simulation.correlated_faults import (
 )
 from tests.support.simulation.gray_failures import get_status
 from tests.support.simulation.handover import NOTICE_S
-from tests.support.simulation.large_clusters import restart_coordinator
-
-MAX_RECOMPUTED_S = 12.0  # 12 failure timeouts are a minute by default
+from tests.support.simulation.large_clusters import get_leader, restart_coordinator
+from tests.support.simulation.preemptible import (
+    MAX_RECOMPUTED_S,
+    has_stable_copy,
+    list_stable_names,
+    measure_longest_exposure_s,
+)
 
 pytestmark = pytest.mark.usefixtures("many_chunks")
-
-
-def list_stable_names(world):
-    return sorted(world.disks.keys() - world.preemptible_names)
 
 
 def list_voter_names(world):
     return sorted(member.name for member in world.published.record.members)
 
 
-def has_stable_copy(world, step):
-    chunk_sets = (world.disks[name].chunks.get(step, ()) for name in list_stable_names(world))
-    return len(set().union(*chunk_sets)) == world.chunk_count
-
-
 def run_saves(world, step_count=20):
     run_until_step(world, world.published.record.step + step_count)
-
-
-def measure_longest_exposure_s(world, last_step):
-    """Return the highest age, at any save, of the newest checkpoint on the stable machines."""
-    saved_at_s, ages_s = {0: 0.0}, []
-    while max(saved_at_s) < last_step:
-        run_until_step(world, max(saved_at_s) + 1)
-        saved_at_s[world.published.record.step] = world.clock.now_s
-        steps = (item.step for item in world.published.record.checkpoints)
-        step = max((step for step in steps if has_stable_copy(world, step)), default=0)
-        ages_s.append(world.clock.now_s - saved_at_s[step])
-    return max(ages_s)
 
 
 @pytest.mark.parametrize(
@@ -79,6 +62,29 @@ def test_a_new_leader_starts_without_the_preemptible_machines_and_a_zone():
     destroy_machines(world, [*sorted(world.preemptible_names), list_stable_names(world)[0]])
     restart_coordinator(world)
     run_until_step(world, 100)
+
+
+def test_readers_of_a_new_leader_wait_for_the_preemptible_machines_that_it_never_saw():
+    world = create_world(12, stable_count=3, min_workers=4)
+    run_until_step(world, 50)
+    destroy_machines(world, sorted(world.preemptible_names))
+    restart_coordinator(world)
+    run_until_event(world, "leader_elected")
+    waits_by_state = {}
+
+    def record_wait():
+        state, listing = get_status(world).state, get_leader(world).list_checkpoint_holders()
+        if listing and state != "recovering":
+            is_waiting = listing.awaits_machines or listing.is_recomputable
+            waits_by_state.setdefault(state, set()).add(is_waiting)
+        return state == "recovering"
+
+    world.clock.run_until(world.clock.now_s + 3, record_wait)
+    for _ in range(9):
+        world.add_machine()
+    world.clock.run_until(world.clock.now_s + 10, record_wait)
+    assert get_status(world).state == "recovering"
+    assert waits_by_state == {"starting": {True}, "paused": {True}}
 
 
 def test_preemptible_machines_vote_only_without_enough_stable_ones():

@@ -52,7 +52,7 @@ class Worker(SupervisedProcess):
         self.step = self.first_entry_step = self.pending_generation = None
         self.step_generation, self.chunks = -1, set()
         self.start = self.plan = self.reporter = self.ending_generation = None
-        self._relayed_start = self.plan_content = self._standby = None
+        self._relayed_start = self.plan_content = self._standby = self.delayed_copy = None
         self.is_loaded = self.is_saving = self.is_halting = self.is_leaving = False
         self.call_later(self.clock.draw_delay_s(), self._beat)
 
@@ -181,12 +181,15 @@ class Worker(SupervisedProcess):
                 self.is_saving, self.first_entry_step = False, step
                 self._has_published = True
                 self.disk.delete_checkpoints(message.retention)
-            case protocol.CopyChunks(fetches):
-                arguments = self._copy_chunks, connection, fetches
-                if delay_s := self._world.copy_delays_s.get(self.host):
-                    self.call_later(delay_s, self._use_disk, *arguments)
+            case protocol.CopyChunks(fetches, duration_s):
+                if delay_s := duration_s or self._world.copy_delays_s.get(self.host):
+                    self.delayed_copy = message
+                    self.call_later(delay_s, self._finish_copy, connection, message, fetches)
                 else:
-                    self._use_disk(*arguments)
+                    self._use_disk(self._copy_chunks, connection, fetches)
+            case protocol.EndCopyPacing(is_cancelled) if self.delayed_copy:
+                fetches = [] if is_cancelled else self.delayed_copy.fetches
+                self._finish_copy(connection, self.delayed_copy, fetches)
             case protocol.DeleteSurplus(_, _, copies):
                 self._use_disk(self._delete_surplus, connection, copies)
             case protocol.ConfirmCopies():
@@ -343,6 +346,11 @@ class Worker(SupervisedProcess):
             return set(fetch.chunk_indices) & source.chunks if source.step == step else set()
         assert fetch.state_hashes == self._world.hash_chunks(step, fetch.chunk_indices)
         return set(fetch.chunk_indices) & source.disk.chunks.get(step, set())
+
+    def _finish_copy(self, connection, request, fetches):
+        if self.delayed_copy is request:
+            self.delayed_copy = None
+            self._use_disk(self._copy_chunks, connection, fetches)
 
     def _copy_chunks(self, connection, fetches):
         for step, fetch in fetches:

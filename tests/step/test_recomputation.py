@@ -36,7 +36,7 @@ def test_each_position_is_recomputed_once_on_another_machine(seed):
         assert (ranks >= 0).all()
         assert (names[ranks[0]] != names[ranks[1]]).all()
         reports = [(stop - start, 0, generator.randrange(10**6), 0) for start, stop, *_ in table]
-        table = assigner.review_reports(np.array(reports))[1]
+        table = assigner.review_reports(np.array(reports))[1][:, :4]
 
 
 @pytest.mark.parametrize("machine_count", [2, 3, 4, 5, 7, 12, 63, 64])

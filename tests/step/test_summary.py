@@ -34,7 +34,8 @@ def test_each_worker_gets_the_shared_table_and_its_own_row(monkeypatch):
     with start_cluster(build_job(), ["cccc", "h", "cccc", "cc"]) as cluster:
         executor, outcomes = cluster.workers[0].ring, {}
         review = executor.review_reports
-        executor.review_reports = lambda reports: (review(reports)[0], reports[:, [3] * 4] * 10)
+        factors = [10, 10, 10, 10, 0]  # the last column is the delay
+        executor.review_reports = lambda reports: (review(reports)[0], reports[:, [3]] * factors)
         for worker in cluster.workers:
             outcomes[worker] = cluster.executor.submit(worker.run_step, 1)
         for worker, outcome in outcomes.items():

@@ -107,3 +107,10 @@ def start_machine(stack, urls, directory, *options):
 def count_terms(run_directory):
     path = run_directory / "events.jsonl"
     return path.read_text().count('"term_started"') if path.exists() else 0
+
+
+def kill_processes(processes):
+    trees = [[root := psutil.Process(item.pid), *root.children()] for item in processes]
+    for root, *_ in trees:
+        root.kill()
+    psutil.wait_procs([process for tree in trees for process in tree], timeout=10)

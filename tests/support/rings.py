@@ -96,6 +96,9 @@ class RingWorker:
         slices[self.computing_ranks] = [*itertools.pairwise(self.slice_edges.get(step, even_edges))]
         return decode_assignment(self.assigner.add_checks(slices)[self.rank])
 
+    def announce_slice(self, first_step, positions, is_own):
+        pass
+
     def notify_idle_network(self):
         pass
 

@@ -75,7 +75,11 @@ def _read_settings(
     history = reader.read_history()
     job, files = history.job, RunFiles(reader, history.record, dataset)
     paths, package, manifest = files.read_paths(), None, None
-    bitmaps = {h: files.read_file(get_bitmap_name(h), h) for h in job.list_bitmap_hashes()}
+    bitmap_bytes = -(-job.data.record_count // 8)
+    bitmaps = {
+        item: files.read_file(get_bitmap_name(item), item, bitmap_bytes)
+        for item in job.list_bitmap_hashes()
+    }
     if job.data.dataset_hash is not None:
         package = _read_package(files, history, files.dataset)
         content = files.read_file(MANIFEST_NAME, job.data.dataset_hash)

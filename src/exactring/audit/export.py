@@ -15,6 +15,7 @@ import exactring
 from exactring.audit.archive_export import COPY_THREAD_COUNT, ArchiveExporter
 from exactring.audit.verify import Verification, check_bundle, verify_bundle
 from exactring.datasets.bundle_files import CHECKSUMS_NAME, JOB_NAME, SIGNATURE_SUFFIX, SIGNER_NAME
+from exactring.datasets.record_set_files import get_bitmap_name
 from exactring.datasets.regular_files import open_regular_file
 from exactring.datasets.stored_lineage import LINEAGE_NAME
 from exactring.engines.parallel import OrderedPool
@@ -153,7 +154,10 @@ def _write_bundle(
         if history.job.data.dataset_hash is not None:
             for name, blob_hash in source.files.list_bundle_files(history.job).items():
                 if name not in file_copies:
-                    write_file = partial(writer.write_file, f"{PREPROCESSING_NAME}/{name}")
+                    # check_bundle reads the bitmaps and the JSON files.
+                    is_staged = name.endswith(".json") or name == get_bitmap_name(blob_hash)
+                    path = f"{PREPROCESSING_NAME}/{name}"
+                    write_file = partial(writer.write_file, path, is_staged=is_staged)
                     arguments = name, blob_hash, write_file
                     file_copies[name] = pool.submit_task(source.files.stream_file, *arguments)
 

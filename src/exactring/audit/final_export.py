@@ -15,6 +15,7 @@ from exactring.cluster.logs import configure_logging
 from exactring.cluster.processes import exit_with_parent
 from exactring.cluster.settings import CoordinatorSettings
 from exactring.cluster.status import Status
+from exactring.cluster.validation_log import list_due_steps, list_logged_steps
 from exactring.datasets.lineage_revisions import find_removed_column
 from exactring.errors import ExactringError, InputError
 from exactring.job.hashes import hash_job
@@ -23,6 +24,7 @@ from exactring.saved_state.best_step import wait_for_validation
 from exactring.saved_state.outputs import check_bundle_directory, find_written_bundle
 from exactring.saved_state.signatures import SigningKey, compute_signer, decode_signing_key
 from exactring.storage.backups.store import BackupStore
+from exactring.storage.commit_record import CommitRecord
 from exactring.system.files import create_directory
 
 _logger = logging.getLogger(__name__)
@@ -63,7 +65,7 @@ def find_exported_status(
 
 
 def is_backup_behind(backup_path: str | Path | None, exported: Status) -> bool:
-    """Return whether --backup is unreadable, or lacks the step of exported or an archive."""
+    """Return whether --backup is unreadable, or lacks exported's step, an archive or a result."""
     if backup_path is None:
         return False
     store = BackupStore(parse_path(backup_path))
@@ -73,10 +75,21 @@ def is_backup_behind(backup_path: str | Path | None, exported: Status) -> bool:
             record is None
             or record.chain_hash != exported.chain_hash
             or not all(map(store.checkpoints.read_manifest, record.checkpoints))
+            or _lacks_validation(store, record, exported)
         )
     except (ExactringError, OSError) as error:
         _logger.warning("cannot read --backup %s: %s", backup_path, error)
         return True
+
+
+def _lacks_validation(store: BackupStore, record: CommitRecord, exported: Status) -> bool:
+    if exported.best_step is None:
+        return False
+    steps = list_due_steps(exported.total_steps or 0, record.archives)
+    return not steps <= {
+        *exported.pending_validation_steps,
+        *list_logged_steps(store.read_events()),
+    }
 
 
 def _check_writable(output_directory: Path) -> None:

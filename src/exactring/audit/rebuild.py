@@ -16,7 +16,7 @@ from exactring.errors import InputError, MismatchError
 from exactring.ingest.dataset_output import check_dataset_output
 from exactring.ingest.options import Dialect
 from exactring.ingest.rebuild.claims import Claims, FalseLineageError, decode_options
-from exactring.ingest.rebuild.input_files import list_input_files
+from exactring.ingest.rebuild.input_files import find_original_names, list_input_files
 from exactring.ingest.rebuild.pairing import (
     MAX_PAIRING_COUNT,
     Pairing,
@@ -68,12 +68,13 @@ def rebuild_dataset(
         )
         if isinstance(result, RebuildResult):
             return result
+    original_names, messages = find_original_names(files, lineage.snapshots), list[str]()
     with open_engine(
         scheduler if claims.manifest.format_version > 3 else None, worker_count
     ) as engine:
         sources = locate_sources([source for source, _ in files], engine)
         files = [(source, item[1]) for source, item in zip(sources, files, strict=True)]
-        matcher, messages = SourceMatcher(lineage.sources, files, is_editable, engine), list[str]()
+        matcher = SourceMatcher(lineage.sources, files, is_editable, engine, original_names)
     for pairing in matcher.list_pairings():
         edited = [item.record for item in pairing if not item.is_identical]
         is_incomplete = any(item.record.included_count for item in pairing if not item.source)

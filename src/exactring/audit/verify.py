@@ -6,8 +6,10 @@ from collections import deque
 from collections.abc import Callable, Collection, Iterable, Iterator, Set
 from functools import partial
 from pathlib import Path
+from typing import TypeVar
 
 import msgspec
+import numpy as np
 
 from exactring.audit.lineage import check_excluded_rows, decode_lineage
 from exactring.audit.selection_proof import check_selected_names, prove_selection
@@ -30,6 +32,7 @@ from exactring.job.job_file import summarize_synthetic
 from exactring.job.layout import Layout
 from exactring.job.spec import Direction, Job
 from exactring.numerics.model.checks.bounds import prove_bounds
+from exactring.numerics.objectives.registry import get_objective
 from exactring.saved_state.bundle import (
     EVENTS_NAME,
     MAX_EVENT_LOG_BYTES,
@@ -53,8 +56,9 @@ from exactring.storage.ledger.entry import LedgerEntry, link_entry
 from exactring.system.background import ThreadExecutor
 
 ExpectedHashes = str | Collection[str] | None
+State = TypeVar("State", bytes, bytes | memoryview)
 
-_BITMAP_BLOCK_BYTES = 1 << 20
+_BITMAP_BLOCK_BYTES = 4 << 20
 _MAX_EXCLUSION_LIST_BYTES = 8 << 30
 UNCOVERED_CONTENT_NOTE = (
     "Exclusion reasons and events are NOT verified, nor is the lineage: no ledger hash covers "
@@ -128,8 +132,14 @@ def check_bundle(
     entries = _read_entries(bundle, {0, *steps})
     _check_job(bundle, entries[0])
     _check_column_names(bundle)
-    _check_weights(bundle, entries, steps, streamed_names)
-    _check_bitmaps(bundle)
+    with ThreadExecutor(2) as executor:  # an error of the weights takes precedence
+        results = (
+            executor.submit(_check_bitmaps, bundle),
+            executor.submit(_check_vocabularies, bundle),
+        )
+        _check_weights(bundle, entries, steps, streamed_names)
+    for result in results:
+        result.result()
     check_excluded_rows(bundle, decode_lineage(bundle.read_lineage(), bundle.job).dataset)
     package_hash = bundle.compute_package_hash()
     _check_other_files(bundle)
@@ -182,13 +192,13 @@ def read_verified_model(bundle: Bundle) -> Iterator[Int32Array]:
 
 
 def check_checkpoint(
-    job: Job, layout: Layout, entry: LedgerEntry, states: Iterable[bytes], is_last: bool
-) -> Iterator[bytes]:
+    job: Job, layout: Layout, entry: LedgerEntry, states: Iterable[State], is_last: bool
+) -> Iterator[State]:
     """Yield states; after the last, raise MismatchError unless entry and job describe them.
 
     The model file has the weights hash of the last checkpoint, so that one's proofs cover it.
     """
-    pending, dense_masters = deque[bytes](), []
+    pending, dense_masters = deque[State](), []
     proves_selection = is_last and job.model.columns
     dense_count = layout.dense_chunk_count if job.model.monotonic or proves_selection else 0
 
@@ -276,6 +286,7 @@ def _check_job(bundle: Bundle, first_entry: LedgerEntry) -> None:
         raise MismatchError(f"the ledger has {bundle.summary.step} steps, the job {job.steps}")
     if job.synthetic is None:  # outside the `try`, because a failed read is not a mismatch
         bundle.read_file(f"{PREPROCESSING_NAME}/{MANIFEST_NAME}")
+    get_objective(job)  # nor is an objective of a newer release
     try:
         if job.synthetic is None:
             _check_preprocessing(bundle)
@@ -322,7 +333,8 @@ def _count_set_bits(bundle: Bundle, bitmap_hash: str) -> int:
     byte_count, bit_count, last_byte = -(-record_count // 8), 0, 0
     with bundle.open_file(f"{PREPROCESSING_NAME}/{name}", byte_count) as file:
         while block := file.read(_BITMAP_BLOCK_BYTES):
-            bit_count, last_byte = bit_count + int.from_bytes(block).bit_count(), block[-1]
+            words = np.frombuffer(block.ljust(len(block) + -len(block) % 8, b"\0"), np.uint64)
+            bit_count, last_byte = bit_count + int(np.bitwise_count(words).sum()), block[-1]
         is_intact = (file.byte_count, file.finish_hash()) == (byte_count, bitmap_hash)
     if not is_intact or last_byte >> (record_count % 8 or 8):
         raise MismatchError(f"{name} is not the job's bitmap for {record_count=}")
@@ -341,18 +353,28 @@ def _check_other_files(bundle: Bundle) -> None:
                     f"{bundle.directory / name} of the lineage is missing or altered"
                 )
             limits[name] = _MAX_EXCLUSION_LIST_BYTES
-        remaining_bytes = compute_max_vocabulary_bytes(sum(job.data.categorical_cardinalities))
-        for index in range(len(job.data.categorical_names)):
-            name = f"{PREPROCESSING_NAME}/{get_vocabulary_name(index)}"
-            limits[name] = remaining_bytes
-            if name not in bundle.checked_names:
-                remaining_bytes = max(0, remaining_bytes - bundle.read_size(name))
     for name in sorted(bundle.checksums.keys() - bundle.checked_names - limits.keys()):
         if not name.endswith(".manifest"):  # manifests are addressed by hash, so others are inert
             raise MismatchError(
                 f"{bundle.directory / name} belongs to neither the job nor a checkpoint"
             )
         limits[name] = bundle.read_size(get_manifest_name(bundle.summary.checkpoints[-1]))
+    _hash_files(bundle, limits)
+
+
+def _check_vocabularies(bundle: Bundle) -> None:
+    data, limits = bundle.job.data, {}
+    remaining_bytes = compute_max_vocabulary_bytes(sum(data.categorical_cardinalities))
+    for index in range(0 if bundle.job.synthetic else len(data.categorical_names)):
+        name = f"{PREPROCESSING_NAME}/{get_vocabulary_name(index)}"
+        limits[name] = remaining_bytes
+        if name not in bundle.checked_names:
+            remaining_bytes = max(0, remaining_bytes - bundle.read_size(name))
+    _hash_files(bundle, limits)
+
+
+def _hash_files(bundle: Bundle, limits: dict[str, int]) -> None:
+    """limits has the largest size of each file. One that is checked already is not read."""
 
     def check_file(name: str, view: Bundle) -> None:
         with view.open_file(name, limits[name]):

@@ -150,7 +150,7 @@ def _describe_inputs(job: Job, dataset: Path | None) -> dict[str, object]:
 
 def can_warm_start(parent_version: int, version: int) -> bool:
     """Return whether a model of the numerics parent_version predicts the same in version."""
-    old, new = (get_numerics(item).objective.has_level_tables for item in (parent_version, version))
+    old, new = (get_numerics(item).model.has_level_tables for item in (parent_version, version))
     return old == new and parent_version <= version
 
 

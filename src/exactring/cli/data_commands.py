@@ -30,7 +30,7 @@ from exactring.object_store import parse_path
 from exactring.system.imports import shorten_imports
 
 if TYPE_CHECKING:
-    from exactring.ingest.prepare import PrepareResult
+    from exactring.ingest.result import PrepareResult
 
 _PRINTED_INDEX_COUNT = 1 << 16
 _PRINTED_FILE_COUNT = 20
@@ -240,6 +240,7 @@ def run_prepare(
     )
     dialect = dataclasses.replace(dialect, reader_version=reader_version)
     with shorten_imports():
+        import exactring.ingest.prepare  # noqa: F401 - else dispatch imports it outside this block
         from exactring.compat.dispatch import prepare_dataset
         from exactring.ingest.sources.listing import select_snapshot
 
@@ -396,6 +397,8 @@ def _print_dataset(result: "PrepareResult", phases: list[Phase], as_json: bool) 
             f"{'carried' if item.is_carried else 'new'} exclusion {item.exclusion!r} on column "
             f"{item.column!r} selects {sum(item.record_counts)} records: {', '.join(files)}"
         )
+    if any(item.is_carried for item in result.exclusion_counts):
+        print("exclusions select by key: a record whose key is new counts as a new record")
 
 
 COMMANDS = {"prepare": run_prepare, "samples": run_samples}

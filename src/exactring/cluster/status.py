@@ -75,4 +75,4 @@ class CheckpointHolders(Struct, frozen=True):
     chunk_count: int
     machines: list[ChunkHolder]
     is_recomputable: bool = False  # the job does not train, and will recompute chunks that it lacks
-    awaits_machines: bool = False  # the job is paused, and absent machines may have more chunks
+    awaits_machines: bool = False  # the job waits, and absent machines may have more chunks

@@ -41,6 +41,10 @@ def read_results(event_log: bytes) -> list[ValidationResult]:
     return [item for item in results if item.rows_hash == results[-1].rows_hash]
 
 
+def list_logged_steps(event_log: bytes) -> set[int]:
+    return {item.step for item in _decode_events(event_log, VALIDATION_EVENT, ValidationResult)}
+
+
 def _decode_events(event_log: bytes, name: str, event_type: type[Event]) -> list[Event]:
     events, marker = [], f'"event":"{name}"'.encode()
     for line in event_log.splitlines():

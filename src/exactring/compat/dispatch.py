@@ -1,11 +1,13 @@
 """Choosing the reader: by the options for a new dataset, and by the stored format for new rows.
 
-The frozen readers are imported only where they are used, which saves other commands the time.
+The stages of `prepare` and the frozen readers are imported only where they are used, which saves
+other commands the time.
 """
 
 import dataclasses
 import os
 from pathlib import Path
+from typing import TYPE_CHECKING
 
 from exactring.compat.reader_options import resolve_dialect
 from exactring.compat.readers.original import OriginalDataset
@@ -19,16 +21,18 @@ from exactring.engines.engine import EngineUsageError
 from exactring.engines.parallel import OrderedPool
 from exactring.engines.selection import open_engine
 from exactring.errors import InputError
-from exactring.ingest import prepare
 from exactring.ingest.encode.encoder import get_feature_kinds
 from exactring.ingest.encode.new_rows import InputEncoder
 from exactring.ingest.fit.vocabularies.stored import StoredVocabularies
 from exactring.ingest.options import Dialect, PrepareOptions
 from exactring.ingest.parent import ParentPackage
 from exactring.ingest.parent_files import ParentFiles
-from exactring.ingest.rebuild.verifier import RebuildVerifier
+from exactring.ingest.result import PrepareResult
 from exactring.ingest.sources.listing import Inputs
 from exactring.object_store import parse_path
+
+if TYPE_CHECKING:
+    from exactring.ingest.rebuild.verifier import RebuildVerifier
 
 
 def prepare_dataset(
@@ -37,9 +41,9 @@ def prepare_dataset(
     options: PrepareOptions,
     dialect: Dialect | None = None,
     worker_count: int | None = None,
-    original: OriginalDataset | RebuildVerifier | None = None,
+    original: "OriginalDataset | RebuildVerifier | None" = None,
     scheduler: str | None = None,
-) -> prepare.PrepareResult:
+) -> PrepareResult:
     """Encode inputs with the reader that dialect and options.format_version select."""
     dialect = _choose_reader(resolve_dialect(dialect, options), options.format_version)
     if options.preprocessing and not options.get_target_kinds():
@@ -58,10 +62,12 @@ def prepare_dataset(
                 f"{LAST_FORMAT_VERSION + 1}, but this dataset has reader version "
                 f"{dialect.reader_version}; run the command without it"
             )
-        assert not isinstance(original, RebuildVerifier)
+        assert original is None or isinstance(original, OriginalDataset)
         return frozen_prepare.prepare_dataset(
             inputs, output_directory, options, dialect, worker_count, original
         )
+    from exactring.ingest import prepare
+
     assert not isinstance(original, OriginalDataset)
     parent = open_parent(parse_path(options.preprocessing)) if options.preprocessing else None
     with open_engine(scheduler, worker_count) as engine:

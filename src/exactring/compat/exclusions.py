@@ -8,6 +8,7 @@ import pyarrow as pa
 from msgspec import UNSET
 from msgspec.structs import replace
 
+from exactring.compat.readers.exclusions.carried_exclusions import build_stored_range_error
 from exactring.compat.readers.exclusions.key_columns import iterate_key_lines
 from exactring.compat.readers.exclusions.local_days import DAY_READING, TIME_READING
 from exactring.compat.readers.exclusions.range_variants import build_range_variant_matchers
@@ -143,10 +144,7 @@ def _convert_range(item: StoredExclusion) -> StoredExclusion:
     try:
         return read_range(reading, item.minimum, item.maximum)
     except InputError as error:
-        raise InputError(
-            f"{error}. An earlier release compared this range as text; pass it to "
-            "--lift-exclusion, and the corrected one to --exclude-range"
-        ) from error
+        raise build_stored_range_error(error) from error
 
 
 def _convert_column(

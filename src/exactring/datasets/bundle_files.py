@@ -7,7 +7,7 @@ describe the bundle hash that it reports, even if the directory is replaced mean
 import copy
 import hashlib
 import re
-from collections.abc import Callable, Iterator, Set
+from collections.abc import Callable, Iterator, Sequence, Set
 from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import BinaryIO, Self, TypeVar
@@ -19,6 +19,7 @@ from exactring.datasets.regular_files import (
     open_regular_file,
     read_regular_file,
 )
+from exactring.datasets.stored_lineage import LINEAGE_NAME
 from exactring.errors import InputError, MismatchError
 from exactring.object_store import AccessDeniedError, S3Path
 from exactring.system.hashing import BackgroundHash
@@ -38,7 +39,8 @@ _FILE_NAME = re.compile(
     r"|(excluded|exclusions)-[0-9a-f]{64}\.bin)"
     r"|checkpoints/step-\d{9}/(all\.chunks|[0-9a-f]{64}\.manifest)"
 )
-_BLOCK_BYTES = 1 << 20
+_BLOCK_BYTES = 4 << 20
+_MAX_LINEAGE_BYTES = 1 << 30  # it has each digest of a job's excluded values twice
 
 
 class HashingReader:
@@ -50,6 +52,18 @@ class HashingReader:
 
     def read(self, size: int) -> bytes:
         return self._hash_content(self._file.read(min(size, self._remaining_count)) or b"")
+
+    def read_parts(self, sizes: Sequence[int]) -> Iterator[memoryview]:
+        """Like map(self.read, sizes), in few reads: each read and its hash must regain the GIL."""
+        start = byte_count = 0
+        for stop, size in enumerate(sizes, 1):
+            byte_count += size
+            if byte_count >= _BLOCK_BYTES or stop == len(sizes):
+                block = memoryview(self.read(byte_count))
+                for part_size in sizes[start:stop]:
+                    yield block[:part_size]
+                    block = block[part_size:]
+                start, byte_count = stop, 0
 
     def readline(self, size: int) -> bytes:
         return self._hash_content(self._file.readline(min(size, self._remaining_count)))
@@ -146,7 +160,8 @@ class BundleFiles:
     def read_optional_file(self, name: str) -> bytes:
         """Return no bytes if the file is neither listed nor present."""
         is_present = name in self.checksums or (self.directory / name).exists()
-        return self.read_file(name) if is_present else b""
+        max_bytes = _MAX_LINEAGE_BYTES if name == LINEAGE_NAME else MAX_DOCUMENT_BYTES
+        return self.read_file(name, max_bytes) if is_present else b""
 
     def check_listing(self, streamed_names: Set[str] = frozenset()) -> None:
         """Raise MismatchError for any extra file, or a missing one outside streamed_names."""

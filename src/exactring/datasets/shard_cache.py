@@ -109,7 +109,7 @@ class ShardCache:
         self.share: frozenset[int] = frozenset()
         self.spare_share: frozenset[int] = frozenset()  # second copies of other machines' shards
         self._verified_times_ns: dict[int, int] = {}  # the files' change times, by shard
-        self.assigned_at_s: dict[int, float] = {}  # since when a shard is in either share
+        self.assigned_at_s: dict[int, float] = {}  # since when a shard is in its present share
         self._delete_cut_files()
 
     def set_share(
@@ -119,7 +119,7 @@ class ShardCache:
 
         process_count is that of the workers among which this host's memory is divided.
         """
-        cached = self._list_shard_files()
+        cached, previous_share = self._list_shard_files(), self.share
         preferred = sorted(shards, key=lambda x: (x not in cached, x in self._memory_shards))
         disk_share, rest = preferred[: self._max_shard_count], preferred[self._max_shard_count :]
         self._memory_share = frozenset(rest[::-1][: self._max_memory_count // process_count])
@@ -135,7 +135,8 @@ class ShardCache:
         preferred = sorted(spare_shards, key=lambda shard: shard not in cached)
         spare_count = max(0, self._max_count_with_spares - len(self.share))
         self.spare_share = frozenset(preferred[:spare_count])
-        earlier, now_s = self.assigned_at_s, time.monotonic()
+        now_s = time.monotonic()
+        earlier = self.assigned_at_s | dict.fromkeys(self.share ^ previous_share, now_s)
         self.assigned_at_s = {x: earlier.get(x, now_s) for x in self.share | self.spare_share}
         kept = (self.spare_share & cached).union(disk_share)  # another may have no other copy
         self.delete_shards(sorted(cached - kept)[self._max_shard_count - len(kept) :])

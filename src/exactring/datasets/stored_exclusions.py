@@ -24,7 +24,7 @@ from exactring.system.decoding import DECODE_ERRORS
 
 EXCLUSIONS_NAME = "exclusions.json"
 DIGEST_TYPE = np.dtype("S16")
-MAX_DIGEST_COUNT = 10_000_000  # in base64, they must fit a bundle's limit of 256 MiB a document
+MAX_DIGEST_COUNT = 10_000_000  # in base64, they must fit a dataset's limit of 256 MiB a document
 MAX_RELEASED_DIGEST_COUNT = (
     1_000_000  # in addition; more are compared like those of a new exclusion
 )

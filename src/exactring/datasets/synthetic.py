@@ -163,8 +163,8 @@ class SyntheticSource:
 
     def __init__(self, spec: SyntheticSpec, numerics_version: int = 1) -> None:
         """numerics_version selects the definition of the levels and of the label."""
-        objective = get_numerics(numerics_version, "the synthetic source").objective
-        self._spec, self.version = spec, objective.synthetic_version
+        definition = get_numerics(numerics_version, "the synthetic source").model
+        self._spec, self.version = spec, definition.synthetic_version
         self._cardinalities = np.array(spec.categorical_cardinalities, np.int64)
         key, terms = derive_key(spec.seed, Stream.SYNTHETIC_DATA), draw_terms(spec)
         self._generator = _Generator(self.version, key, self._cardinalities, terms)

@@ -13,6 +13,7 @@ import pyarrow as pa
 from numpy.typing import NDArray
 
 from exactring.datasets.manifest import ValueRules
+from exactring.engines.shared_files import worker_files
 from exactring.errors import InputError
 from exactring.ingest.sources.arrow_types import SECONDS_PER_DAY
 from exactring.ingest.sources.chunk import Chunk, Column, allocate_array
@@ -32,6 +33,7 @@ NumericKind = Literal["number", "date"]
 Result = TypeVar("Result")
 
 _MAX_VALUE = np.finfo(np.float32).max
+_MAX_STACK_CELL_COUNT = 1 << 17  # in a worker process, so that a stack stays in the L2 cache
 _EMPTY_TEXT = pa.scalar("", pa.large_string())
 
 
@@ -197,7 +199,7 @@ class FeatureParser:
     ) -> Iterator[tuple[Int64Array, Result]]:
         """Yield column indices and their result. Only single columns raise, in their order."""
         single_columns = []
-        for columns in groups:
+        for columns in _split_groups(groups, chunk.row_count):
             result = None
             if len(columns) > 1:
                 with contextlib.suppress(InputError, pa.ArrowException):
@@ -209,6 +211,14 @@ class FeatureParser:
                 yield np.array(columns), result
         for index in sorted(single_columns):
             yield np.array([index]), parse_column(chunk.get_column(names[index], self._rules))
+
+
+def _split_groups(groups: Iterable[list[int]], row_count: int) -> Iterable[list[int]]:
+    """Only threads, which share the GIL, gain from larger stacks (journal/prepare-speed.md)."""
+    if worker_files.get() is None:
+        return groups
+    size = max(1, _MAX_STACK_CELL_COUNT // max(1, row_count))
+    return (group[start : start + size] for group in groups for start in range(0, len(group), size))
 
 
 def _group_columns(group_keys: Iterable[object]) -> Iterable[list[int]]:

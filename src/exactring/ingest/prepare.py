@@ -10,15 +10,12 @@ import re
 import shutil
 from contextlib import ExitStack, nullcontext
 from pathlib import Path
-from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from exactring.datasets.manifest import Manifest, hash_manifest
+from exactring.datasets.manifest import hash_manifest
 from exactring.datasets.package import write_dataset_checksums
 from exactring.datasets.parts import PART_NAME_PATTERN
-from exactring.datasets.stored_keys import ExclusionCount
-from exactring.datasets.stored_lineage import TableSnapshot
 from exactring.engines.engine import Engine
 from exactring.engines.phases import start_phase
 from exactring.engines.task_runner import TaskRunner
@@ -51,6 +48,7 @@ from exactring.ingest.plan.draft import draft_plan
 from exactring.ingest.plan.duplicate_files import check_duplicate_files
 from exactring.ingest.plan.kinds import report_inferences
 from exactring.ingest.rebuild.verifier import RebuildVerifier
+from exactring.ingest.result import PrepareResult
 from exactring.ingest.scan.downloads import DownloadLog
 from exactring.ingest.scan.stage import ScannedInput, is_worth_processes, scan_input
 from exactring.ingest.sources.listing import Inputs, Source, list_sources
@@ -61,19 +59,6 @@ from exactring.object_store.block_downloads import DamagedDownloadError
 from exactring.system.files import create_directory
 
 _TASKS_NAME, _SCRATCH_NAME = "tasks", "scratch"  # in the staging directory
-
-
-class PrepareResult(NamedTuple):
-    dataset_hash: str
-    manifest: Manifest
-    warnings: tuple[str, ...]
-    spellings: dict[str, str]  # the first file's column names, by normalized name
-    resumed_at: str | None = None  # the checkpoint from which an interrupted command continued
-    package_hash: str = ""
-    exclusion_counts: tuple[ExclusionCount, ...] = ()
-    source_names: tuple[str, ...] = ()  # in the order of each of exclusion_counts
-    snapshots: tuple[TableSnapshot, ...] = ()
-    event_counts: dict[str, int] | None = None  # of the included records; "" is censored
 
 
 def prepare_dataset(

@@ -31,12 +31,13 @@ from exactring.job.default_rates import (
 )
 from exactring.job.numerics import (
     DEFAULT_SAMPLING_THRESHOLD,
+    ModelDefinition,
     Numerics,
-    Objective,
     Sampler,
     get_numerics,
 )
 from exactring.job.spec import (
+    DEFAULT_OBJECTIVE,
     MAX_LEVEL_TABLE_WIDTH,
     Count,
     DataSummary,
@@ -102,6 +103,7 @@ class ModelSection(Spec, frozen=True, kw_only=True):
     # Among many weak columns a selection gains about 0.015 AUC. Empty selects all: the right
     # count needs validation: `init` sets it where its trials gain (journal/column-selection.md).
     columns: tuple[str, ...] = ()
+    objective: Annotated[str, Meta(min_length=1)] = DEFAULT_OBJECTIVE  # see numerics/objectives/
 
 
 class PilotSection(Spec, frozen=True, kw_only=True):
@@ -194,7 +196,7 @@ def resolve_job(
         raise InputError(f"seed = {job_file.seed} must be below 2**63")
     if data.column_count == 0:
         raise InputError("the data has no numeric and no categorical column")
-    if data.targets and not numerics.objective.has_target_matrix:
+    if data.targets and not numerics.model.has_target_matrix:
         raise InputError(
             f"the dataset has a matrix of {len(data.targets)} target(s), but numerics_version "
             f"{version} trains one binary label without a mask; set numerics_version = 3"
@@ -215,7 +217,7 @@ def resolve_job(
         data=data,
         synthetic=synthetic,
         model=_resolve_model(
-            job_file.model, numerics.objective, data, warm_start_hash, numeric_indices or {}
+            job_file.model, numerics.model, data, warm_start_hash, numeric_indices or {}
         ),
         optimizer=_resolve_optimizer(job_file, numerics, epoch_count),
         exclusions=_resolve_exclusions(exclusions, data.record_count),
@@ -256,7 +258,7 @@ def _check_decimal(name: str, value: Decimal, minimum: str, maximum: str) -> Dec
 
 def _resolve_model(
     model: ModelSection,
-    objective: Objective,
+    definition: ModelDefinition,
     data: DataSummary,
     warm_hash: str | None,
     numeric_indices: Mapping[str, int],
@@ -275,8 +277,9 @@ def _resolve_model(
         residual=model.residual,
         dropout=_check_decimal("model.dropout", model.dropout, "0", "0.9"),
         warm_start_hash=warm_hash,
+        objective=msgspec.UNSET if model.objective == DEFAULT_OBJECTIVE else model.objective,
     )
-    if not objective.has_level_tables:
+    if not definition.has_level_tables:
         names = "level_table_width", "column_dropout", "monotonic", "monotonic_targets", "columns"
         _refuse_newer_keys("model", model, names, 2)
         return spec

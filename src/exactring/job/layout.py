@@ -147,6 +147,7 @@ def reduce_to_pilot(job: Job) -> Job:
         embedding_sizes=(pilot.embedding_size,) * len(row_counts),
         level_table_width=2,
         columns=job.model.columns,
+        objective=job.model.objective,
     )
     return replace(
         job,

@@ -8,8 +8,8 @@ from exactring.job.spec import check_numerics_version
 DEFAULT_SAMPLING_THRESHOLD = Decimal("0.375")
 
 
-class Objective(NamedTuple):
-    """The network and its loss."""
+class ModelDefinition(NamedTuple):
+    """The network, the weighting of its targets, and its synthetic records."""
 
     has_level_tables: bool  # and the keys of [model] that need them
     synthetic_version: int  # the definition of the synthetic source's records
@@ -38,13 +38,13 @@ class Sampler(NamedTuple):
 
 
 class Numerics(NamedTuple):
-    objective: Objective
+    model: ModelDefinition
     optimizer: Optimizer
     sampler: Sampler
 
 
 _VERSION_1 = Numerics(
-    Objective(has_level_tables=False, synthetic_version=1),
+    ModelDefinition(has_level_tables=False, synthetic_version=1),
     Optimizer(
         default_learning_rate=Decimal("0.001"),
         default_weight_decay=Decimal("0.0625"),
@@ -56,7 +56,7 @@ _VERSION_1 = Numerics(
     Sampler(),
 )
 _VERSION_2 = Numerics(
-    Objective(has_level_tables=True, synthetic_version=2),
+    ModelDefinition(has_level_tables=True, synthetic_version=2),
     Optimizer(
         default_learning_rate=None,
         default_weight_decay=Decimal("0.125"),
@@ -68,7 +68,7 @@ _VERSION_2 = Numerics(
     Sampler(has_backward_sampling=True),
 )
 _VERSION_3 = Numerics(
-    _VERSION_2.objective._replace(has_target_matrix=True, normalizes_weights=True),
+    _VERSION_2.model._replace(has_target_matrix=True, normalizes_weights=True),
     _VERSION_2.optimizer._replace(has_muon=True),
     Sampler(has_backward_sampling=True, has_forward_sampling=True),
 )

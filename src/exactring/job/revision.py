@@ -11,7 +11,7 @@ def list_changed_settings(stored: Job, edited: Job) -> list[str]:
     """Describe each setting, other than exclusions, that differs between the two jobs."""
     old, new = (flatten_settings(msgspec.to_builtins(job)) for job in (stored, edited))
     return [
-        f"{name} changed from {old.get(name)} to {new.get(name)}"
+        f"{name} changed from {old.get(name, 'unset')} to {new.get(name, 'unset')}"
         for name in sorted(old.keys() | new.keys())
         # The dataset hash covers the data's exclusions, which an earlier release did not pack.
         if not name.startswith(("exclusions", "data.excluded_")) and old.get(name) != new.get(name)

@@ -11,6 +11,7 @@ from msgspec import UNSET, Meta, Struct, UnsetType
 from exactring.errors import InputError
 
 NUMERICS_VERSIONS = (1, 2, 3)
+DEFAULT_OBJECTIVE = "cross_entropy"
 MAX_INDEX = 2**62
 MAX_LEVEL_TABLE_WIDTH = 4
 MAX_LISTED_RANGE_COUNT = 1000  # job/record_sets.py explains both limits
@@ -182,6 +183,7 @@ class ModelSpec(Spec, frozen=True, kw_only=True):
     monotonic: tuple[Constraint, ...] | UnsetType = UNSET  # by index; UNSET instead of empty
     monotonic_targets: tuple[str, ...] | UnsetType = UNSET  # set for monotonic with a target matrix
     columns: tuple[SelectedColumn, ...] | UnsetType = UNSET  # by index; UNSET instead of all
+    objective: str | UnsetType = UNSET  # UNSET instead of DEFAULT_OBJECTIVE
 
 
 class PilotSpec(Spec, frozen=True, kw_only=True):

@@ -28,5 +28,5 @@ def compute_mean_weight_bits(job: Job) -> int:
 
 def compute_weight_shift(job: Job) -> int:
     """Return the log2 of the number by which all errors are divided."""
-    objective = get_numerics(job.numerics_version).objective
-    return max(0, compute_mean_weight_bits(job)) if objective.normalizes_weights else 0
+    definition = get_numerics(job.numerics_version).model
+    return max(0, compute_mean_weight_bits(job)) if definition.normalizes_weights else 0

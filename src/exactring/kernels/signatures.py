@@ -27,6 +27,15 @@ def describe_input(element_type: Any, dimension_count: int) -> Any:
     return types.Array(element_type, dimension_count, "C", readonly=True)
 
 
+# The fields of a Batch as a kernel's arguments, with the labels as view_target_bytes gives them.
+BATCH_TYPES = (
+    describe_input(types.int8, 2),
+    describe_input(types.int32, 2),
+    describe_input(types.uint8, 2),
+    describe_input(types.int32, 1),
+)
+
+
 def describe_tuple(tuple_class: Any) -> Any:
     """Return the Numba type of a NamedTuple whose fields are all Annotated with theirs."""
     hints = get_type_hints(tuple_class, include_extras=True).values()

@@ -2,6 +2,7 @@
 
 import hashlib
 import struct
+from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -19,13 +20,24 @@ class WeightsDigest(NamedTuple):
 
 def hash_master_chunk(master: Int32Array) -> bytes:
     """Return the digest of one chunk's master weights, flat or in the chunk's shape."""
+    return hash_master_chunks([master])
+
+
+def hash_master_chunks(masters: Sequence[Int32Array]) -> bytes:
+    """Return the concatenated results of hash_master_chunk, from one call of the kernel."""
+    padded = list(map(_pad_to_leaves, masters))
+    indices, sizes = np.arange(len(masters)), np.array([master.size for master in masters])
+    base = np.empty(1, np.int32)  # the kernel adds the offsets to its address, so nothing is copied
+    offsets = (np.array([words.ctypes.data for words in padded]) - base.ctypes.data) // 4
+    return DigestTrees(indices, sizes).compute_roots(indices, base, offsets).tobytes()
+
+
+def _pad_to_leaves(master: Int32Array) -> Int32Array:
     if not 0 < master.size <= CHUNK_VALUE_COUNT:
         raise ValueError(f"master has {master.size} values, expected 1 to {CHUNK_VALUE_COUNT}")
-    words = np.zeros(master.size + -master.size % LEAF_VALUE_COUNT, np.int32)
-    words[: master.size] = master.reshape(-1)
-    first = np.zeros(1, np.int64)
-    trees = DigestTrees(first, np.array([master.size]))
-    return trees.compute_roots(first, words, first).tobytes()
+    words: Int32Array = np.require(master, np.int32, ("C", "A")).reshape(-1)
+    padding_count = -master.size % LEAF_VALUE_COUNT
+    return np.pad(words, (0, padding_count)) if padding_count else words
 
 
 def combine_digests(layout: Layout, chunk_digests: Bytes) -> WeightsDigest:

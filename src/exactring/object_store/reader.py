@@ -38,8 +38,19 @@ class ObjectScanner(io.RawIOBase):
             self._block = memoryview(self._requests[0].result())
             self._requests.popleft()
         count = min(len(buffer), len(self._block))
-        buffer[:count], self._block = self._block[:count], self._block[count:]
+        _copy_bytes(buffer, self._block[:count])
+        self._block = self._block[count:]
         return count
+
+
+def _copy_bytes(target: Any, source: memoryview) -> None:
+    """A large copy releases the GIL, which the downloads and the caller's hash need."""
+    if len(source) < _MIN_REQUEST_BYTES:
+        target[: len(source)] = source
+        return
+    import numpy as np  # reading a bundle's documents does not need it
+
+    np.frombuffer(target, np.uint8, len(source))[:] = np.frombuffer(source, np.uint8)
 
 
 class ObjectReader(io.BufferedIOBase):

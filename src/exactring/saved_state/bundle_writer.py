@@ -29,8 +29,12 @@ class BundleWriter:
         self.directory, self._upload = directory, upload
         self.checksums: dict[str, str] = {}  # of the files of write_file
 
-    def write_file(self, name: str, contents: Contents) -> None:
-        """If contents raises an exception, the bundle does not have the file."""
+    def write_file(self, name: str, contents: Contents, *, is_staged: bool = False) -> None:
+        """If contents raises an exception, the bundle does not have the file.
+
+        With is_staged, the file is in directory at any size, where the caller can read it.
+        """
+        is_streamed = self._upload and not is_staged
         digest = BackgroundHash()
 
         def hash_contents() -> Contents:
@@ -40,7 +44,7 @@ class BundleWriter:
 
         self.delete_file(name)
         try:
-            (self._upload_file if self._upload else self._store_file)(name, hash_contents())
+            (self._upload_file if is_streamed else self._store_file)(name, hash_contents())
         except BaseException:
             self.delete_file(name)
             raise

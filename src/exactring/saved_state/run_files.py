@@ -55,8 +55,9 @@ class RunFiles:
     def read_package(self) -> Package:
         return decode_package(self.read_file(PACKAGE_NAME, self._require_package_hash()))
 
-    def read_file(self, name: str, blob_hash: str) -> bytes:
-        if (content := read_verified(blob_hash, self._list_copies(name, blob_hash))) is None:
+    def read_file(self, name: str, blob_hash: str, max_bytes: int | None = None) -> bytes:
+        copies = self._list_copies(name, blob_hash)
+        if (content := read_verified(blob_hash, copies, max_bytes)) is None:
             raise _build_missing_error(f"{name}, file {blob_hash},")
         return content
 

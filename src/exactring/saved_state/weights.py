@@ -10,7 +10,7 @@ from exactring.engines.parallel import OrderedPool
 from exactring.errors import InputError, MismatchError
 from exactring.job.arrays import Int32Array
 from exactring.job.layout import STATE_BYTES_PER_VALUE, Layout
-from exactring.numerics.weights_hash import combine_digests, hash_master_chunk
+from exactring.numerics.weights_hash import combine_digests, hash_master_chunks
 from exactring.saved_state.bundle import Bundle, get_chunks_name
 from exactring.storage.checkpoints.chunk_file import encode_chunk_index
 from exactring.storage.checkpoints.manifest import hash_chunk_state, split_hashes
@@ -19,23 +19,23 @@ from exactring.storage.ledger.entry import TENSOR_HASH_LENGTH, LedgerEntry
 
 Item = TypeVar("Item")
 Result = TypeVar("Result")
+State = bytes | memoryview  # of one chunk
 
-_BATCH_CHUNK_COUNT = 16
+_BATCH_CHUNK_COUNT = 8
 _CHUNK_THREAD_COUNT = 3  # together faster than the one thread that hashes the whole file
 
 
-def _map_in_batches(
-    function: Callable[[int, Item], Result], items: Iterable[Item]
+def map_chunk_batches(
+    function: Callable[[dict[int, Item]], Result], items: Iterable[Item]
 ) -> Iterator[Result]:
-    """Yield function(index, item) in order, computed on other threads."""
+    """Yield function(consecutive items by chunk index) in order, computed on other threads."""
     indexed = enumerate(items)
-    batches = iter(lambda: list(itertools.islice(indexed, _BATCH_CHUNK_COUNT)), [])
+    batches = iter(lambda: dict(itertools.islice(indexed, _BATCH_CHUNK_COUNT)), dict[int, Item]())
     with OrderedPool(_CHUNK_THREAD_COUNT) as pool:
-        for results in pool.map_items(lambda x: list(itertools.starmap(function, x)), batches):
-            yield from results
+        yield from pool.map_items(function, batches)
 
 
-def check_zero_moments(chunk_index: int, state: bytes) -> None:
+def check_zero_moments(chunk_index: int, state: State) -> None:
     """No replay ends at step 0, so nothing else would check the moments of that step."""
     if np.frombuffer(state, np.uint8)[extract_master(state).nbytes :].any():
         raise MismatchError(
@@ -43,7 +43,7 @@ def check_zero_moments(chunk_index: int, state: bytes) -> None:
         )
 
 
-def extract_master(state: bytes) -> Int32Array:
+def extract_master(state: State) -> Int32Array:
     """Return the master weights, which precede the moments in a chunk's state."""
     return np.frombuffer(state, np.int32, len(state) // STATE_BYTES_PER_VALUE)
 
@@ -53,15 +53,16 @@ def check_masters(
 ) -> Iterator[Int32Array]:
     """Yield masters; after the last, raise MismatchError unless they have entry's weights hash."""
 
-    def hash_master(chunk_index: int, master: Int32Array) -> tuple[Int32Array, bytes]:
-        if master.size != layout.chunk_value_counts[chunk_index]:
-            raise MismatchError(f"chunk {chunk_index} of {source_name} has {master.size} values")
-        return master, hash_master_chunk(master)
+    def hash_masters(batch: dict[int, Int32Array]) -> tuple[Iterable[Int32Array], bytes]:
+        for index, master in batch.items():
+            if master.size != layout.chunk_value_counts[index]:
+                raise MismatchError(f"chunk {index} of {source_name} has {master.size} values")
+        return batch.values(), hash_master_chunks([*batch.values()])
 
     digests = bytearray()
-    for master, chunk_digest in _map_in_batches(hash_master, masters):
-        digests += chunk_digest
-        yield master
+    for hashed_masters, chunk_digests in map_chunk_batches(hash_masters, masters):
+        digests += chunk_digests
+        yield from hashed_masters
     digest = combine_digests(layout, np.frombuffer(digests, np.uint8))
     if digest.weights_hash != entry.weights_hash:
         triples = zip(layout.tensors, digest.tensor_hashes, entry.tensor_hashes, strict=False)
@@ -91,7 +92,7 @@ def read_checkpoint_masters(bundle: Bundle, layout: Layout, step: int) -> Iterat
     return map(extract_master, read_checkpoint_states(bundle, layout, step))
 
 
-def read_checkpoint_states(bundle: Bundle, layout: Layout, step: int) -> Iterator[bytes]:
+def read_checkpoint_states(bundle: Bundle, layout: Layout, step: int) -> Iterator[State]:
     hashes = split_hashes(bundle.read_manifest(step))
     if len(hashes) != layout.chunk_count:
         raise MismatchError(
@@ -101,15 +102,17 @@ def read_checkpoint_states(bundle: Bundle, layout: Layout, step: int) -> Iterato
     rows = list(zip(range(len(sizes)), sizes, hashes, strict=True))
     index = encode_chunk_index(rows)
 
-    def check_state(chunk_index: int, state: bytes) -> bytes:
-        if (chunk_index, len(state), hash_chunk_state(state)) != rows[chunk_index]:
-            raise MismatchError(
-                f"chunk {chunk_index} of the checkpoint of step {step} is missing or altered"
-            )
-        return state
+    def check_states(batch: dict[int, memoryview]) -> Iterable[memoryview]:
+        for chunk_index, state in batch.items():
+            if (chunk_index, len(state), hash_chunk_state(state)) != rows[chunk_index]:
+                raise MismatchError(
+                    f"chunk {chunk_index} of the checkpoint of step {step} is missing or altered"
+                )
+        return batch.values()
 
     with bundle.open_file(get_chunks_name(step), sum(sizes) + len(index)) as file:
-        yield from _map_in_batches(check_state, map(file.read, sizes))
+        for states in map_chunk_batches(check_states, file.read_parts(sizes)):
+            yield from states
         if file.read(len(index)) != index:
             raise MismatchError(
                 f"the chunk index of the checkpoint of step {step} is missing or altered"

@@ -36,8 +36,11 @@ from exactring.system.files import create_directory
 
 _logger = logging.getLogger(__name__)
 
-# A CSV header with a score column, or the metadata in the footer of a Parquet file.
-_OUTPUT_SIGNATURE = rb'\A(".*",)?"(probability"|prediction_)|weights_hash'
+# A CSV header that ends with the scores and reasons, or the key and value in a Parquet footer.
+_OUTPUT_SIGNATURE = (
+    rb'\A(".*",)?"(probability|prediction_([^"]|"")*)"(,"reason_([^"]|"")*")*\n'
+    rb"|\x0cweights_hash\x18\x40[0-9a-f]{64}"
+)
 _FORMULA_PATTERN = r"^[\s]*[=+\-@]"
 _NUMBER_PATTERN = r"^[+-]?[0-9][0-9.,]*$"
 

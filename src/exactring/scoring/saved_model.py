@@ -1,5 +1,6 @@
 """A saved model in memory, and its probabilities and metrics on encoded rows."""
 
+from collections import deque
 from collections.abc import Iterable, Sequence
 from contextlib import closing
 from typing import Any, NamedTuple
@@ -7,7 +8,7 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from exactring.datasets.manifest import Target, read_manifest
-from exactring.job.arrays import Batch, Bytes
+from exactring.job.arrays import Batch, Bytes, Int32Array
 from exactring.job.layout import Layout
 from exactring.job.spec import Job
 from exactring.kernels.threads import ThreadPool
@@ -15,6 +16,7 @@ from exactring.numerics.model.compute_weights import ComputeWeights
 from exactring.numerics.model.inference import Predictor, compute_probabilities
 from exactring.numerics.optimizers.quantization import to_compute_bytes
 from exactring.saved_state.sources import Snapshot, Source
+from exactring.saved_state.weights import map_chunk_batches
 from exactring.scoring.evaluation import Evaluator
 from exactring.scoring.metrics import Evaluation, Float64Array
 from exactring.storage.ledger.entry import LedgerEntry
@@ -44,8 +46,12 @@ def read_targets(source: Source, job: Job) -> Sequence[Target]:
 
 def quantize_snapshot(snapshot: Snapshot) -> SavedModel:
     weights = ComputeWeights(snapshot.layout)
-    for index, master in enumerate(snapshot.masters):
-        weights.set_chunks(np.array([index]), to_compute_bytes(snapshot.layout, index, master))
+
+    def add_masters(batch: dict[int, Int32Array]) -> None:
+        parts = [to_compute_bytes(snapshot.layout, *item) for item in batch.items()]
+        weights.add_dense_differences(np.array([*batch]), np.concatenate(parts))  # to zeros
+
+    deque(map_chunk_batches(add_masters, snapshot.masters), maxlen=0)
     return SavedModel(snapshot.job, snapshot.layout, snapshot.entries, weights)
 
 

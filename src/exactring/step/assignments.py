@@ -10,6 +10,12 @@ from exactring.step.collective.plan import RingMember
 from exactring.step.recomputation import CheckGroups
 from exactring.step.work_split import WorkSplit, cut_positions
 
+# Pages are fetched up to this many steps after the step being read (worker/pages/page_windows.py).
+MOVE_DELAY_STEP_COUNT = 7
+# By the steps since the last move: the least share by which the next one shrinks some slice.
+# A small gain waits longer, so that no move follows the noise of a few steps.
+_MIN_MOVE_GAINS = {3: 0.2, 6: 0.1}
+
 
 class Assignment(NamedTuple):
     positions: range
@@ -30,8 +36,13 @@ class SliceAssigner:
         groups: CheckGroups,
         sample_count: int,
         slice_sizes: Sequence[int],
+        delays_moves: bool = False,
     ) -> None:
-        """slice_sizes are as in WorkSplit.restore_shares."""
+        """slice_sizes are as in WorkSplit.restore_shares; if they cover the batch, they are kept.
+
+        With delays_moves, slices move only for _MIN_MOVE_GAINS, and after an announcement, so that
+        no prefetched page is lost (journal/slow-machines.md).
+        """
         self._is_paired, self._reporters = groups.is_paired, np.arange(len(members))
         self._group_ranks = [groups.list_ranks(group) for group in range(groups.group_count)]
         thread_counts = np.array([member.thread_count * member.computes for member in members])
@@ -45,11 +56,19 @@ class SliceAssigner:
         self._is_reporter = self._reporters == np.arange(len(members))
         thread_counts = thread_counts * self._is_reporter - self._checker_thread_counts
         self._split = WorkSplit(thread_counts, sample_count)
-        self._split.restore_shares(sizes)
+        self._split.restore_shares(sizes, delays_moves)
+        sizes *= thread_counts > 0
+        is_complete = sizes.sum() == sample_count and sizes[thread_counts > 0].all()
+        self._slices = (
+            cut_positions(range(sample_count), sizes) if is_complete else self._split.list_slices()
+        )
+        self._assignments = self.add_checks(self._slices)
+        self._delays_moves = delays_moves
+        self._held_step_count = 0  # negative while a move is announced
 
     def list_assignments(self) -> Int64Array:
         """Return a row for decode_assignment for each rank."""
-        return self.add_checks(self._split.list_slices())
+        return self._assignments
 
     def add_checks(self, slices: Int64Array) -> Int64Array:
         """Give a group's slices to all its workers, or cut them among the next group by share."""
@@ -64,11 +83,27 @@ class SliceAssigner:
         return table
 
     def review_reports(self, table: Int64Array) -> tuple[Int64Array, Int64Array]:
-        """Return all SliceReports as one row, with the OR of the flags, and new assignments."""
+        """Return all SliceReports as one row, with the OR of the flags, and new assignments.
+
+        Each assignment is followed by the number of further steps after which it applies.
+        """
         sample_counts, _, busy_times_us, flags = table.T
         longest_times_us = np.zeros_like(busy_times_us)
         np.maximum.at(longest_times_us, self._reporters, busy_times_us)
         self._split.record_times(sample_counts, longest_times_us)
         combined = table[self._is_reporter].sum(axis=0)  # the digests wrap modulo 2**64
         combined[-1] = np.bitwise_or.reduce(flags)
-        return combined[None], self.list_assignments()
+        self._held_step_count += 1
+        slices = self._split.list_slices()
+        if not self._delays_moves or self._is_move_due(slices):
+            self._slices, self._assignments = slices, self.add_checks(slices)
+            self._held_step_count = -MOVE_DELAY_STEP_COUNT * self._delays_moves
+        delays = np.full(len(table), max(0, -self._held_step_count))
+        return combined[None], np.column_stack([self._assignments, delays])
+
+    def _is_move_due(self, slices: Int64Array) -> bool:
+        sizes, held_sizes = np.diff(slices), np.diff(self._slices)
+        return any(
+            self._held_step_count >= step_count and (sizes < (1 - gain) * held_sizes).any()
+            for step_count, gain in _MIN_MOVE_GAINS.items()
+        )

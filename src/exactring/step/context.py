@@ -24,6 +24,9 @@ from exactring.transport.link_io import URGENT
 
 PEERS_READY = "peers ready"  # the event that permits this worker's first partial sum
 WEIGHTS_UNUSED = "weights unused"  # the event that this step reads the compute weights no more
+# In large steps and between hosts, tasks and sockets are too much for one thread
+# (journal/overlapped-steps.md).
+_MIN_THREAD_COUNT_FOR_IO_THREAD = 4
 
 
 def get_layer_event(layer_index: int) -> Hashable:
@@ -77,6 +80,7 @@ class RingContext:
     def __post_init__(self) -> None:
         self.computes = self.plan.members[self.rank].computes
         self.thread_count = self.plan.members[self.rank].thread_count
+        self.has_spare_core = self.thread_count >= _MIN_THREAD_COUNT_FOR_IO_THREAD
         self.reported_chunks: Int64Array = np.flatnonzero(self.routes.is_reporter)
         self.confirmed_chunks: Int64Array = np.flatnonzero(self.routes.is_confirmer)
         layout = self.layout

@@ -78,9 +78,6 @@ _CHECKSUM_COUNT = len(StepChecksums._fields)
 _DELIVERY_KINDS = (Kind.DENSE_DIFFERENCES, Kind.SPARSE_RETURN)
 _GOODBYE_TIMEOUT_S = 1.0
 _NO_VALUES = np.empty(0, np.int64)
-# In large steps and between hosts, tasks and sockets are too much for one thread
-# (journal/overlapped-steps.md).
-_MIN_THREAD_COUNT_FOR_IO_THREAD = 4
 _CHECK_ENDED = "check ended"
 _FINISH_PRIORITY = (2, 1)  # after the sums of the first wave
 
@@ -197,11 +194,12 @@ class StepExecutor:
             self._links.connect(*self.list_peers())
             self._dataflow.raise_error()
             io_thread, context = self._links.find_only_io_thread(), self.context
-            has_spare_core = context.thread_count >= _MIN_THREAD_COUNT_FOR_IO_THREAD
             is_busy = self._hides_collective or not describe_cluster(context.plan).is_one_host
-            if io_thread and has_spare_core and is_busy:
+            if io_thread and context.has_spare_core and is_busy:
                 io_thread.writes_large_frames = True
                 context.pool.disable_helper_preemption()
+                if self._offloads_long_tasks:
+                    self._dataflow.offload_long_tasks()
             else:
                 self._dataflow.share_sockets(io_thread)
 
@@ -298,6 +296,7 @@ class StepExecutor:
             self._peers[1].update(self._row_checks.targets)
             self._row_checks.add_tasks(graph, itertools.chain(*dense.applying_tasks.values()))
         self._hides_collective = bool(dense.stop_units)
+        self._offloads_long_tasks = dense.offloads_long_tasks
         predecessors = self._sparse.add_tasks(graph, updates=True, is_recomputed=is_recomputed)
         if context.computes:
             inputs = [get_layer_event(0)]

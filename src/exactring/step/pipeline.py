@@ -27,6 +27,9 @@ class SliceSource(Protocol):
     def open_slice(self, step: int, cursor: int, positions: range, is_own: bool) -> ReadRecords:
         """cursor is the data cursor after the step before. is_own is false for a recomputation."""
 
+    def announce_slice(self, first_step: int, positions: range, is_own: bool) -> None:
+        """open_slice will have these positions from first_step on, unless the generation ends."""
+
     def notify_idle_network(self) -> None:
         """A step's weights have all arrived, and its sums leave only after its backward pass."""
 
@@ -54,8 +57,9 @@ class StepPipeline:
         source: SliceSource,
         last_step: int,
         slice_sizes: Sequence[int],
+        delays_moves: bool = False,
     ) -> None:
-        """slice_sizes are as in WorkSplit.restore_shares."""
+        """slice_sizes and delays_moves are as in SliceAssigner."""
         self._executor, self._source, self._last_step = executor, source, last_step
         self._context = context = executor.context
         assigner = SliceAssigner(
@@ -63,15 +67,14 @@ class StepPipeline:
             context.check_groups,
             context.layout.global_batch_size,
             slice_sizes,
+            delays_moves,
         )
         executor.review_reports = assigner.review_reports
         self._assignment = decode_assignment(assigner.list_assignments()[context.rank])
+        # The newest, even if only announced. A generation may end before that move applies.
+        self.positions = self._assignment.positions
         self._later_steps: dict[int, InFlightStep] = {}
         self._forward_thread = ThreadExecutor(1, "compute-forward")
-
-    @property
-    def positions(self) -> range:
-        return self._assignment.positions
 
     def start_first_read(self, number: int, cursor: int) -> None:
         """Read the first step's records beside the rest of the set-up, if that needs no weights."""
@@ -104,7 +107,7 @@ class StepPipeline:
         report = decode_report(outcome.worker_reports[0])
         if report[:2] != (samples.sample_count, samples.index_digest):
             raise ChecksumError("the processed samples are not the scheduled ones")
-        self._assignment = decode_assignment(outcome.assignment)
+        self._adopt_assignment(number, outcome.assignment)
         sums = outcome.statistics, outcome.update_counts
         return StepResult(samples, *sums, outcome.digest, report.flags)
 
@@ -121,6 +124,17 @@ class StepPipeline:
     def get_assignment(self, number: int) -> Assignment:
         """Return this worker's positions in the batch of a step whose reading starts now."""
         return self._assignment
+
+    def _adopt_assignment(self, number: int, row: Int64Array) -> None:
+        """row is this worker's of SliceAssigner.review_reports, in the step number."""
+        assignment, delay = decode_assignment(row[:-1]), int(row[-1])
+        self.positions = assignment.positions
+        if delay:
+            first_step = number + delay + 2 + self._context.fetches_rows  # earlier ones are read
+            self._source.announce_slice(first_step, assignment.positions, True)
+            self._source.announce_slice(first_step, assignment.checked_positions, False)
+        else:
+            self._assignment = assignment
 
     def _find_suspects(self, step: InFlightStep, cursor: int) -> list[int]:
         def restore_weights() -> None:

@@ -6,7 +6,7 @@ from exactring.job.arrays import Int64Array
 
 _UNIT = 1 << 12  # the share of one thread at the usual speed
 _MIN_MEASURED_SAMPLE_COUNT = 32  # per worker; below it, time says nothing about speed
-_MAX_DAMPING = 8
+_NOISE_DAMPING, _MAX_DAMPING = 3, 8
 # A slice moves by the changes of all shares before it, and its prefetched pages are then lost.
 _MAX_UNDAMPED_RESTORED_COUNT = 16
 
@@ -21,17 +21,18 @@ class WorkSplit:
         worker_count = np.count_nonzero(self._computes)
         self._adapts = 1 < worker_count <= sample_count // _MIN_MEASURED_SAMPLE_COUNT
 
-    def restore_shares(self, slice_sizes: Int64Array) -> None:
+    def restore_shares(self, slice_sizes: Int64Array, delays_moves: bool = False) -> None:
         """Start from the slices of an earlier generation, in which learning them took many steps.
 
-        slice_sizes is 0 for a rank that had none; it keeps the mean share.
+        slice_sizes is 0 for a rank that had none; it keeps the mean share. With delays_moves, the
+        caller protects the prefetched pages, so the damping only has to filter noise.
         """
         is_known = self._computes & (slice_sizes > 0)
         if self._adapts and is_known.any():
             sizes, threads = slice_sizes[is_known], self._thread_counts[is_known]
             self._shares[is_known] = _limit_shares(sizes, threads)
             if len(sizes) > _MAX_UNDAMPED_RESTORED_COUNT:
-                self._min_damping = _MAX_DAMPING
+                self._min_damping = _NOISE_DAMPING if delays_moves else _MAX_DAMPING
 
     def list_slices(self) -> Int64Array:
         """Return the start and stop position of each rank's samples."""

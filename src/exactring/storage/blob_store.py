@@ -66,8 +66,10 @@ def request_parts(request_part: Callable[[int], bytes]) -> Iterator[bytes]:
     yield part
 
 
-def read_verified(blob_hash: str, copies: Iterable[Copy]) -> bytes | None:
-    """Return the content of the first intact copy."""
+def read_verified(
+    blob_hash: str, copies: Iterable[Copy], max_bytes: int | None = None
+) -> bytes | None:
+    """Return the content of the first intact copy. max_bytes defaults to MAX_LOADED_BYTES."""
     buffer = io.BytesIO()
 
     @contextmanager
@@ -75,7 +77,7 @@ def read_verified(blob_hash: str, copies: Iterable[Copy]) -> bytes | None:
         buffer.truncate(buffer.seek(0))
         yield buffer
 
-    is_read = _write_first_intact(blob_hash, copies, clear_buffer, MAX_LOADED_BYTES)
+    is_read = _write_first_intact(blob_hash, copies, clear_buffer, max_bytes or MAX_LOADED_BYTES)
     return buffer.getvalue() if is_read else None
 
 
@@ -112,8 +114,8 @@ class BlobStore:
         paths = {path.name: path for _, path in self._list_files()}
         return [h for h in hashes if h not in paths or self._read_checksums(paths[h]) is None]
 
-    def read_blob(self, blob_hash: str) -> bytes | None:
-        if (content := read_verified(blob_hash, [self.open_copy(blob_hash)])) is None:
+    def read_blob(self, blob_hash: str, max_bytes: int | None = None) -> bytes | None:
+        if (content := read_verified(blob_hash, [self.open_copy(blob_hash)], max_bytes)) is None:
             self._verified.pop(blob_hash, None)
         return content
 

@@ -108,6 +108,7 @@ class RetainedRun(Struct, frozen=True, kw_only=True, omit_defaults=True):
     holders: Membership = ()  # the voters of that record, unless the run was exported
     is_finished: bool = False
     deletion: DeletedRun | None = None
+    needs_new_run_id: bool = False  # retired voters may continue it, or know later steps
     # The rest is as in CommitRecord. An adopted run takes it from the listing record, and has
     # only the predecessors of which no write quorum is known to have stored the adoption.
     order: tuple[Natural, Natural] = (0, 0)
@@ -166,7 +167,7 @@ class CommitRecord(Struct, frozen=True, kw_only=True):
     spare_saves: tuple[CheckpointId, ...] = ()
     pinned_saves: tuple[CheckpointId, ...] = ()  # readers are copying them
     lost_head: LostHead | None = None  # readers get no head until step has reached it
-    resumed_run_id: str | None = None  # set when a run resumes on outdated disks
+    resumed_run_id: str | None = None  # set on outdated disks, or when all voters are retired
     exported_step: Natural | None = None  # if it equals step, a bundle has all of the ended run
     stopped_at_unix_s: float | None = None  # set by `stop`; a coordinator started later resumes
     failure: Failure | None = None  # an overflow, which every rerun would repeat

@@ -1,4 +1,4 @@
-"""Shorter imports for a command that has the process to itself (journal/prepare.md)."""
+"""Shorter imports (journal/start-up.md)."""
 
 import gc
 import sys
@@ -16,12 +16,24 @@ class _UnusedPackageFinder:
 
 
 @contextmanager
-def shorten_imports() -> Iterator[None]:
-    """Hide _UNUSED_PACKAGES permanently, and exempt imported objects from garbage collection."""
-    sys.meta_path.insert(0, _UnusedPackageFinder())
+def pause_garbage_collection() -> Iterator[None]:
+    """Imports create many objects and little garbage."""
+    was_enabled = gc.isenabled()
     gc.disable()
     try:
         yield
     finally:
+        if was_enabled:
+            gc.enable()
+
+
+@contextmanager
+def shorten_imports() -> Iterator[None]:
+    """Hide _UNUSED_PACKAGES permanently, and exempt imported objects from garbage collection.
+
+    Only for a command that has the process to itself.
+    """
+    sys.meta_path.insert(0, _UnusedPackageFinder())
+    with pause_garbage_collection():
+        yield
         gc.freeze()
-        gc.enable()

@@ -246,7 +246,7 @@ class Endpoint:
                 continue
             with self._lock:
                 self._handshakes[connection] = None
-                # Evicting the oldest keeps idle strangers from locking real peers out.
+                # Evicting the oldest keeps idle unauthenticated peers from blocking others.
                 if len(self._handshakes) > _MAX_HANDSHAKE_COUNT:
                     oldest = next(iter(self._handshakes))
                     del self._handshakes[oldest]

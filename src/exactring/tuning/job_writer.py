@@ -24,7 +24,7 @@ from exactring.job.constraints import describe_constraints, resolve_constraints
 from exactring.job.hashes import hash_job
 from exactring.job.job_file import describe_job_file
 from exactring.job.layout import Layout
-from exactring.job.spec import Constraint, Direction, Job, JobPaths
+from exactring.job.spec import DEFAULT_OBJECTIVE, Constraint, Direction, Job, JobPaths
 from exactring.job.targets import list_target_counts
 from exactring.numerics.sampling.excluded_records import collect_excluded_records
 from exactring.object_store import S3Path
@@ -265,6 +265,7 @@ column_dropout = {model.column_dropout:f}
 monotonic = {format_toml_value(describe_constraints(settings.monotonic))}
 monotonic_targets = {format_toml_value(model.monotonic_targets or ())}
 columns = {format_toml_value(list_selected_names(job))}
+objective = {json.dumps(model.objective or DEFAULT_OBJECTIVE)}
 
 [optimizer]
 {optimizer_lines}"""

@@ -3,12 +3,12 @@
 import time
 from contextlib import ExitStack
 
-import psutil
 import pytest
 
 from exactring.cluster.run_reader import open_run
 from tests.support.commands import (
     ENDLESS_STEP_COUNT,
+    kill_processes,
     list_events,
     run_command,
     start_coordinator,
@@ -23,13 +23,6 @@ RETIRE_AFTER_S = 2
 
 def start_machines(stack, url, directory, names, *options):
     return [start_machine(stack, url, directory / name, *options) for name in names]
-
-
-def kill_processes(processes):
-    trees = [[root := psutil.Process(item.pid), *root.children()] for item in processes]
-    for root, *_ in trees:
-        root.kill()
-    psutil.wait_procs([process for tree in trees for process in tree], timeout=10)
 
 
 def start_unattended_coordinator(stack, directory, name):
@@ -54,8 +47,8 @@ def test_the_run_continues_from_the_backup_after_all_machines_are_replaced(tmp_p
 
         start_machines(stack, url, tmp_path, "cd")
         after = wait_for_status(url, lambda status: status.saved_step is not None)
-        assert after.saved_step >= before.saved_step and after.run_id == before.run_id
-        wait_for_progress(url)
+        assert after.saved_step >= before.saved_step and after.run_id != before.run_id
+        assert wait_for_progress(url).run_id == after.run_id
         assert open_run(url).read_ledger().startswith(ledger)
         assert [item["machines"] for item in list_events(tmp_path / "run", "retired")] == [
             ["a", "b"]

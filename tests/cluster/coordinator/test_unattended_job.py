@@ -1,11 +1,11 @@
 """One fixed coordinator command, repeated by a scheduler, takes a job to its signed bundle."""
 
+import itertools
 import shutil
 import threading
 import time
 from contextlib import ExitStack, suppress
 
-import psutil
 import pytest
 
 from exactring import api
@@ -15,6 +15,7 @@ from exactring.object_store import parse_path
 from tests.support.audit.signatures import create_key_pair
 from tests.support.commands import (
     COMMAND_TIMEOUT_S,
+    kill_processes,
     list_events,
     run_command,
     run_json_command,
@@ -73,25 +74,18 @@ class Cluster:
             self.machines[name] = start_machine(self.stack, self.url, directory, "--exit-when-done")
 
     def kill_coordinator(self, keeps_disk):
-        kill_trees([self.coordinator])
+        kill_processes([self.coordinator])
         if not keeps_disk:
             shutil.rmtree(self.run_directory)
 
     def kill_machines(self, names, keeps_disks=False):
-        kill_trees([self.machines.pop(name) for name in names])
+        kill_processes([self.machines.pop(name) for name in names])
         for name in "" if keeps_disks else names:
             shutil.rmtree(self.directory / name)
 
     def wait_for_backup(self):
         status = wait_for_status(self.url, lambda x: x.backup_step and x.machine_count == 3)
         assert status.backup_step < STEP_COUNT
-
-
-def kill_trees(processes):
-    trees = [[root := psutil.Process(item.pid), *root.children()] for item in processes]
-    for root, *_ in trees:
-        root.kill()
-    psutil.wait_procs([process for tree in trees for process in tree], timeout=10)
 
 
 def evict_coordinator_and_replace_its_disk(cluster):
@@ -175,7 +169,9 @@ def test_the_job_reaches_its_bundle(reference, tmp_path, monkeypatch, inject_fau
         assert cluster.coordinator.wait(TIMEOUT_S) == 0
         assert not list_events(cluster.run_directory, "term_started")
     steps, lines = [status.saved_step for status in cluster.statuses], ledger.splitlines()
-    assert steps == sorted(steps) and len({status.run_id for status in cluster.statuses}) == 1
+    assert steps == sorted(steps)
+    run_ids = [key for key, _ in itertools.groupby(status.run_id for status in cluster.statuses)]
+    assert len(run_ids) == (2 if inject_fault is replace_all_machines_and_return_one else 1)
     assert all(status.chain_hash in lines[status.saved_step] for status in cluster.statuses)
 
 

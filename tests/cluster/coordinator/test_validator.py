@@ -52,6 +52,11 @@ def wait_until_finished(url):
     return wait_for_status(url, lambda status: status.state == "finished")
 
 
+def list_evaluators(coordinator):
+    children = psutil.Process(coordinator.pid).children()
+    return [child for child in children if "exactring.scoring.validation" in child.cmdline()]
+
+
 @pytest.fixture(scope="module")
 def reference(tmp_path_factory):
     directory = tmp_path_factory.mktemp("validated")
@@ -127,9 +132,8 @@ def test_the_bundle_the_backup_and_a_replay_have_the_best_step(reference, tmp_pa
             for machine in "ab":
                 start_machine(stack, url, tmp_path / f"{name}-{machine}", "--exit-when-done")
             wait_until(lambda: list_events(tmp_path / name, "validation"), COMMAND_TIMEOUT_S)  # noqa: B023
-            for child in psutil.Process(coordinator.pid).children():
-                if "exactring.scoring.validation" in child.cmdline():
-                    child.kill()
+            for child in list_evaluators(coordinator):
+                child.kill()
             assert coordinator.wait(COMMAND_TIMEOUT_S) == 0
     for source in (tmp_path / "run", tmp_path / "replay", bundle, backup):
         assert select_results(run_json_command("status", source)) == reference.results
@@ -209,6 +213,39 @@ def test_a_repeated_command_completes_the_backup_of_its_bundle(reference, tmp_pa
     run_command("export", backup, "--step", "best", "--output", tmp_path / "best")
     status = run_json_command("status", tmp_path / "best")
     assert status["saved_step"] == reference.results["best_step"]
+    assert select_results(run_json_command("status", backup)) == reference.results
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("ending", ["exit_when_done", "output", "sigterm"])
+def test_results_that_the_backup_lacks_fail_the_command_and_the_next_start_writes_them(
+    reference, tmp_path, ending
+):
+    run, backup = tmp_path / "run", tmp_path / "backup"
+    options = "--validate", reference.holdout, "--backup", backup, "--failure-timeout", 2
+    options += ("--output", tmp_path / "bundle") if ending == "output" else ()
+    exit_options = () if ending == "sigterm" else ("--exit-when-done",)
+    with ExitStack() as stack:
+        coordinator, url = start_coordinator(stack, reference.job, run, *options, *exit_options)
+        for name in "ab":
+            start_machine(stack, url, tmp_path / name)
+        [evaluator] = wait_until(lambda: list_evaluators(coordinator), COMMAND_TIMEOUT_S)
+        evaluator.suspend()  # so that the last backup precedes the last result
+        wait_for_status(url, lambda status: status.backup_step == 300)
+        (backup / "events").rename(tmp_path / "events")
+        (backup / "events").touch()  # a file in place of the directory fails every write
+        evaluator.resume()
+        if ending == "sigterm":
+            wait_until_finished(url)
+            coordinator.terminate()
+        assert coordinator.wait(COMMAND_TIMEOUT_S) == 5
+        assert "validation results" in list_events(run, "backup_failed")[-1]["reason"]
+
+        (backup / "events").unlink()
+        (tmp_path / "events").rename(backup / "events")
+        assert select_results(run_json_command("status", backup)) != reference.results
+        command = "coordinator", reference.job, "--run-dir", run, *options, "--exit-when-done"
+        run_command(*command, "--listen", url.removeprefix("http://"))
     assert select_results(run_json_command("status", backup)) == reference.results
 
 

@@ -7,16 +7,13 @@ import pytest
 from exactring.errors import InputError
 from exactring.ingest.options import Dialect
 from tests.support.exclusions import (
-    exclude_range,
     exclude_values,
     list_excluded,
     list_job_excluded,
     write_bundle_preprocessing,
 )
 from tests.support.ingest.exact_exclusions import select_rows
-from tests.support.ingest.local_days import DAYS, MIDNIGHTS
-
-FILTERS = [exclude_values("id", DAYS[1]), exclude_range("id", "2020-03-15", "2020-03-15T12:00")]
+from tests.support.ingest.local_days import DAYS, FILTERS, MIDNIGHTS
 
 
 def test_packed_day_selects_its_local_midnight(preparer):

@@ -11,7 +11,7 @@ import pytest
 from exactring.errors import InputError
 from exactring.ingest.options import Dialect
 from tests.support.exclusions import write_bundle_preprocessing
-from tests.support.ingest.weekly_keys import prepare_week
+from tests.support.ingest.weekly_keys import build_key_table, prepare_week
 
 REFUSAL = r"column 'id' has keys like '.*--allow-unmatched id"
 EXCLUDED_INDEX = 7
@@ -84,14 +84,17 @@ CHANGED_WEEKS = {
         [[number // 2 * 2 for number in range(2**24, 2**24 + 600)]],
     ),
     "renumbered file": (NUMBERS, [format_keys("MG{}", 1, 201), NUMBERS[200:]]),
+    "renumbered rows in a larger series": (NUMBERS, [format_keys("MG{}", 1, 301), NUMBERS[20:]]),
+    "renumbered excluded record": (NUMBERS, [[*delete_excluded_key(NUMBERS), "MG700001"]]),
+    "renumbered table beside new records": (
+        NUMBERS,
+        [format_keys("MG{}", 1, 601), range(100_600, 100_700)],
+    ),
     "renumbered block": (NUMBERS, [range(50_000_001, 50_000_201), NUMBERS[200:]]),
     "renumbered copy": (NUMBERS, [NUMBERS, format_keys("MG{}", 1, 601)]),
     "renumbered part of a panel": (NUMBERS, [NUMBERS * 2, format_keys("MG{}", 1, 101)]),
     "further tokens": (NUMBERS, [NUMBERS, [*map("TK{}".format, SPARSE[:60])]]),
-    "mask that counts from 1": (
-        NUMBERS,
-        [[*delete_excluded_key(NUMBERS), *format_keys("XXX{}", 1, 50)]],
-    ),
+    "mask that counts from 1": (NUMBERS, [[*format_keys("XXX{}", 0, 50), *NUMBERS[50:]]]),
     "one blank key in a panel": (NUMBERS, [[*NUMBERS * 2, ""]]),
     "one hashed key in a long panel": (NUMBERS[:60] * 12, [[*NUMBERS[:60] * 12, hash_key(1)]]),
     "one hashed key among stray ones": (
@@ -111,6 +114,18 @@ ORDINARY_WEEKS = {
     "backfill": (NUMBERS, [range(99_700, 100_000), NUMBERS]),
     "only a backfill": (NUMBERS, [range(99_700, 100_000)]),
     "series from 1": (NUMBERS, [NUMBERS, format_keys("MG{}", 1, 100)]),
+    "series after a deletion": (
+        NUMBERS,
+        [delete_excluded_key(NUMBERS), format_keys("MG{}", 1, 100)],
+    ),
+    "series with gaps beside uuids after a deletion": (
+        UUIDS,
+        [[*delete_excluded_key(UUIDS), *format_keys("AUTO-{}", 700_001, 701_000, 17)]],
+    ),
+    "series in a file of new records": (
+        [*NUMBERS, "UNKNOWN"],
+        [[*range(100_600, 100_700), "UNKNOWN", *format_keys("MG{}", 1, 50)]],
+    ),
     "series with the excluded number": (LOANS, [LOANS, format_keys("AUTO-{:06}", 1, 100)]),
     "series with a deleted number": (
         LOANS,
@@ -168,6 +183,69 @@ def test_ordinary_week_is_accepted(preparer, name):
         assert prepare_week(preparer, files, ignore=["id"]) == expected
 
 
+@pytest.mark.parametrize("history", ["new", "carried", "deleted", "increment"])
+@pytest.mark.parametrize("series_count", [20, 50])
+def test_series_is_refused_if_it_may_be_the_masked_erasures(preparer, history, series_count):
+    """An upstream system may erase a borrower by replacing the key."""
+    erased, kept = NUMBERS[100:120], NUMBERS[:100] + NUMBERS[120:]
+    prepare_week(preparer, [NUMBERS], *erased * (history == "carried"))
+    if history in ("deleted", "increment"):
+        prepare_week(preparer, [kept], *erased)
+    kept = range(100_600, 100_900) if history == "increment" else kept
+    files = [[*kept, *format_keys("ANON{:05}", 1, series_count + 1)]]
+    values = {"new": erased, "carried": kept[:30]}.get(history, [])
+    if series_count > 2 * len(erased):
+        assert len(prepare_week(preparer, files, *values)) == 30 * (history == "carried")
+    else:
+        with pytest.raises(InputError, match=REFUSAL):
+            prepare_week(preparer, files, *values)
+        expected = [*range(len(kept), len(kept) + series_count)]
+        assert prepare_week(preparer, files, *erased, *files[0][len(kept) :]) == expected
+        with pytest.raises(InputError, match=REFUSAL):
+            prepare_week(preparer, [[*files[0], *format_keys("ANON{:05}", 21, 41)]])
+
+
+@pytest.mark.parametrize(
+    ("pattern", "step"),
+    [
+        ("650d2f005f3a9c1b2d3f{:04x}", 1),
+        ("3A71{:04X}-94C1-EE11-8C90-005056B12F07", 1),
+        ("3a{:06x}-94c1-11ee-8c90-005056b12f07", 1370),
+    ],
+    ids=["object id", "sequential guid", "uuid 1"],
+)
+@pytest.mark.parametrize("start", [0, 400, 1500], ids=["snapshot", "window", "increment"])
+def test_sequential_codes_may_have_the_digits_of_an_excluded_one(preparer, pattern, step, start):
+    keys = format_keys(pattern, 0xF20 * step, (0xF20 + 3000) * step, step)
+    erased = keys[7:1500:41]
+    prepare_week(preparer, [keys[:1500]], *erased)
+    with pytest.raises(InputError, match=REFUSAL):
+        prepare_week(preparer, [[f"X{key}" for key in keys[start // 2 :]]])
+    expected = [index for index, key in enumerate(keys[start:]) if key in erased]
+    assert prepare_week(preparer, [keys[start:]]) == expected
+
+
+@pytest.mark.parametrize("start", [0, 3000, 9950], ids=["snapshot", "window", "increment"])
+def test_many_branches_may_each_have_a_long_counter(preparer, start):
+    branches = [f"{first}{second}X" for first in "ABCDEFGHIJ" for second in "KLMNOPQRST"]
+    keys = [f"{name}-{number}" for number in range(2024000101, 2024000301) for name in branches]
+    erased = keys[7:9950:140]
+    prepare_week(preparer, [keys[:9950]], *erased)
+    with pytest.raises(InputError, match=REFUSAL):
+        prepare_week(preparer, [[f"X{key}" for key in keys[start // 2 :]]])
+    expected = [index for index, key in enumerate(keys[start:]) if key in erased]
+    assert prepare_week(preparer, [keys[start:]]) == expected
+
+
+def test_renamed_prefix_among_many_is_refused(preparer):
+    keys = [f"{code.translate(str.maketrans('23456789', 'IOIOIOIO'))}-" for code in CODES]
+    keys = [f"{prefix}{number}" for prefix, number in zip(keys, SPARSE, strict=True)]
+    prepare_week(preparer, [keys], keys[EXCLUDED_INDEX])
+    renamed = "QQQQQQQQ" + keys[EXCLUDED_INDEX][8:]
+    with pytest.raises(InputError, match=REFUSAL):
+        prepare_week(preparer, [[*delete_excluded_key(keys), renamed]])
+
+
 def test_replaced_keys_of_an_earlier_layout_cause_a_warning(preparer):
     prepare_week(preparer, [UUIDS], UUIDS[EXCLUDED_INDEX])
     assert prepare_week(preparer, [[uuid.UUID(hash_key(key)) for key in UUIDS]]) == []
@@ -183,6 +261,15 @@ def test_replaced_month_of_a_panel_in_one_file_causes_a_warning(preparer):
     assert "no earlier key was found among about 400 of its keys" in str(preparer.result.warnings)
 
 
+def test_equal_record_under_a_new_key_of_an_earlier_shape_is_a_new_record(preparer):
+    keys = NUMBERS[:588]
+    prepare_week(preparer, [keys], keys[0])
+    later_keys = [*keys, NUMBERS[588]]
+    records = build_key_table(later_keys).drop_columns("id").to_pylist()
+    assert records[-1] == records[0]
+    assert prepare_week(preparer, [later_keys]) == [0]
+
+
 def test_accepted_new_shape_causes_a_warning(preparer):
     prepare_week(preparer, [NUMBERS], NUMBERS[EXCLUDED_INDEX])
     assert prepare_week(preparer, [[*NUMBERS, "TMP-1"]]) == [EXCLUDED_INDEX]
@@ -194,9 +281,10 @@ def test_accepted_new_shape_causes_a_warning(preparer):
     ("keys", "later_keys"),
     [
         (NUMBERS, [*NUMBERS, *format_keys("MG{}", 1, 101)]),
+        (NUMBERS, [*delete_excluded_key(NUMBERS), *format_keys("XXX{}", 1, 50)]),
         (ADDRESSES[:15], [*ADDRESSES[10:15], ADDRESSES[16]]),
     ],
-    ids=["renumbered duplicates of some records", "replaced key of a new length"],
+    ids=["renumbered duplicates", "excluded record in a new series", "key of a new length"],
 )
 def test_changed_keys_that_equal_an_ordinary_week_are_refused(preparer, keys, later_keys):
     prepare_week(preparer, [keys], keys[EXCLUDED_INDEX])

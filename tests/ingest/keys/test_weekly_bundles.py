@@ -28,6 +28,7 @@ def test_exclusions_reach_the_next_week_and_its_warm_start(preparer, tmp_path):
         f"carried exclusion 'values' on column 'id' selects 2 records: 2 in '{source}'"
         in result.stdout
     )
+    assert "a record whose key is new counts as a new record" in result.stdout
 
     for parent, lifted, exit_code in (bundle, [], 0), (bundle, ["id=4107"], 0), (first, [], 2):
         prepare_week(preparer, [KEYS], 4300, preprocessing=parent, lifted_exclusions=lifted)

@@ -1,11 +1,15 @@
+import hashlib
+
 import numpy as np
 import pytest
 from safetensors.numpy import load_file
 
+from exactring.datasets.bundle_files import HashingReader
 from exactring.errors import InputError
 from exactring.job.layout import Layout
-from exactring.storage.checkpoints.model_file import ModelFile, write_model_file
+from exactring.storage.checkpoints.model_file import ModelFile
 from tests.support.jobs import build_job
+from tests.support.model_files import write_model_file
 
 
 def write_random_model(directory, layout):
@@ -30,6 +34,20 @@ def test_the_library_and_the_chunk_reader_return_the_written_values(tmp_path, hi
     for chunk_index, expected in enumerate(masters):
         (actual,) = ModelFile(tmp_path, layout).read_chunks([chunk_index])
         np.testing.assert_array_equal(actual, expected)
+
+
+@pytest.mark.parametrize("block_bytes", [1, 100_000, 1 << 30])
+def test_a_stream_gives_all_chunks_and_the_file_hash(tmp_path, monkeypatch, block_bytes):
+    monkeypatch.setattr("exactring.datasets.bundle_files._BLOCK_BYTES", block_bytes)
+    monkeypatch.setattr("exactring.system.hashing._BATCH_BYTES", block_bytes)
+    layout = Layout(build_job(hidden_sizes=(300, 513)))
+    _, masters = write_random_model(tmp_path, layout)
+    with (path := tmp_path / "model.safetensors").open("rb") as file:
+        stream = HashingReader(file, path.stat().st_size)
+        chunks = ModelFile(tmp_path, layout, stream).read_chunks(range(layout.chunk_count))
+        for actual, expected in zip(chunks, masters, strict=True):
+            np.testing.assert_array_equal(actual, expected)
+        assert stream.finish_hash() == hashlib.sha256(path.read_bytes()).hexdigest()
 
 
 def test_a_model_with_other_shapes_is_refused(tmp_path):

@@ -82,7 +82,7 @@ def test_non_voter_copies_only_published_entries_that_it_lacks(store, non_voter)
     assert non_voter.read_history(is_published=True) == store.read_history(is_published=True)
 
 
-def test_non_voter_keeps_old_chunks_but_no_superseded_lone_manifest(store, non_voter):
+def test_non_voter_keeps_old_chunks_but_no_superseded_orphan_manifest(store, non_voter):
     """A quarantined machine copies records for days, and gets no publication."""
     non_voter.checkpoints.write_chunks(4, [ChunkState(0, hash_chunk_state(b"state"), b"state")])
     for step in range(5, 11):
@@ -93,7 +93,7 @@ def test_non_voter_keeps_old_chunks_but_no_superseded_lone_manifest(store, non_v
     assert names == ["step-000000004", "step-000000009"]
 
 
-def test_voter_that_no_publication_frees_keeps_no_superseded_lone_manifest(store):
+def test_voter_that_no_publication_frees_keeps_no_superseded_orphan_manifest(store):
     """A voter in a crash loop is marked only by records that add it again, without a new save."""
     store.checkpoints.write_chunks(4, [ChunkState(0, hash_chunk_state(b"state"), b"state")])
     store.checkpoints.write_manifest(2, MANIFEST)  # a crash interrupted its deletion

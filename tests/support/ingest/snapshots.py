@@ -176,7 +176,7 @@ def commit_delete_file(table, file_content, **fields):
         parent_snapshot_id=parent.snapshot_id,
         sequence_number=sequence,
         manifest_list=output.location,
-        summary=Summary(Operation.DELETE),
+        summary=Summary(Operation.DELETE, **{"total-delete-files": "1"}),
         schema_id=table.schema().schema_id,
     )
     reference = SetSnapshotRefUpdate(ref_name="main", type="branch", snapshot_id=snapshot_id)

@@ -29,6 +29,8 @@ def adopt_run(run: RetainedRun, evidence: head.Evidence) -> RetainedRun:
     if run.is_adopted or find_adoption_wait(run, evidence):
         return run
     memberships = _list_memberships(run, evidence)
+    if find_adoption_wait(run, dataclasses.replace(evidence, accepts_unknown_saves=False)):
+        run = replace(run, needs_new_run_id=True)
     return replace(run, order=(0, 0), members=(), predecessors=memberships, zone_members=())
 
 

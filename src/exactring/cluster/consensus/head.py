@@ -3,6 +3,7 @@
 tests/model_check/ calls choose_head in every reachable state.
 """
 
+import dataclasses
 from collections.abc import Collection, Iterable, Sequence
 from dataclasses import dataclass
 from typing import Literal, NamedTuple
@@ -62,7 +63,7 @@ class Decision:
     published: Sequence[CommitRecord] = ()  # the head's ledger must continue each
     has_stored_record: bool = False
     source: HeadSource = "voters"  # of newest's step
-    needs_new_run_id: bool = False  # a bundle or backup is resumed, and the last step is unknown
+    needs_new_run_id: bool = False  # other machines may have shown or may show other steps
     wait_reason: WaitReason | None = None
     missing_machines: tuple[str, ...] = ()
 
@@ -100,6 +101,12 @@ def choose_head(evidence: Evidence) -> Decision:
     needs_new_run_id = has_lost_voters and evidence.has_origin and not is_deleted
     if wait_reason == "unreliable_disks" and (is_unstarted or is_deleted or needs_new_run_id):
         wait_reason, names = None, ()
+    if source == "list" and evidence.listed_run and evidence.listed_run.needs_new_run_id:
+        needs_new_run_id = True
+    if evidence.accepts_unknown_saves and not (is_unstarted or is_deleted or needs_new_run_id):
+        strict = dataclasses.replace(evidence, accepts_unknown_saves=False)
+        reason, _ = find_missing_voters(newest, memberships, strict, has_stored_record)
+        needs_new_run_id = reason is not None
     candidate = newest
     if deletion and deletion.step > newest.head_step:
         job_hashes = tuple(dict.fromkeys((*newest.job_hashes, deletion.job_hash)))

@@ -116,6 +116,20 @@ def breaks_read_quorum(
     )
 
 
+def lacks_witnesses(memberships: Iterable[Membership], retired_disk_ids: Collection[str]) -> bool:
+    """Return whether one of memberships keeps too few members to reveal the next record.
+
+    Its retired members would continue without that record under a leader with an empty store.
+    From five members on, one remaining disk may also be rolled back.
+    """
+    return any(
+        len(_exclude_retired(membership, retired_disk_ids))
+        < (2 if len(membership) >= ROLLBACK_TOLERANT_MEMBER_COUNT else 1)
+        for membership in memberships
+        if membership
+    )
+
+
 def find_missing_writers(
     membership: Membership, stored_on: Collection[MachineId], retired_disk_ids: Collection[str]
 ) -> list[str]:

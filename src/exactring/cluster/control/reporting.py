@@ -109,11 +109,20 @@ def list_checkpoint_holders(term: TermState, step: int | None) -> CheckpointHold
         needs_run and not has_failed and _can_recompute_head(term)
     )
     chunk_count = term.context.layout.chunk_count
-    is_paused = needs_run and describe_state(term)[0] == "paused"
-    awaits_machines = bool(is_paused and term.recovery and term.recovery.list_absent_machines())
+    awaits_machines = needs_run and _awaits_machines(term)
     return CheckpointHolders(
         step, manifest_hash, chunk_count, holders, is_recomputable, awaits_machines
     )
+
+
+def _awaits_machines(term: TermState) -> bool:
+    """A new leader knows the names of the absent voters, but only the count of the others."""
+    is_waiting = describe_state(term)[0] in ("starting", "paused")
+    if term.publisher is None or term.recovery is None or not is_waiting:
+        return False
+    if term.recovery.list_absent_machines() or not term.publisher.has_all_machines:
+        return True
+    return term.recovery.can_recompute(term.roster.list_usable())  # the pause is about to end
 
 
 def _can_recompute_head(term: TermState) -> bool:

@@ -53,6 +53,9 @@ class Worker:
     time_usages: deque[TimeUsage] = field(
         default_factory=lambda: deque(maxlen=MAX_KEPT_USAGE_COUNT)
     )
+    contention_usages: deque[TimeUsage] = field(  # the same, for the windows of contention.py
+        default_factory=lambda: deque(maxlen=MAX_KEPT_USAGE_COUNT)
+    )
     pages: list[LedgerEntry] = field(default_factory=list)
     are_pages_linked: bool = True
     is_leaving: bool = False  # it has received SIGTERM
@@ -74,6 +77,7 @@ class Worker:
         self.heartbeat = heartbeat
         if heartbeat.usage:
             self.time_usages.append(heartbeat.usage)
+            self.contention_usages.append(heartbeat.usage)
 
     def add_page(self, entries: list[LedgerEntry]) -> None:
         """Check each page on arrival, because a whole ledger would block the leader for seconds."""

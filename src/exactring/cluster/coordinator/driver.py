@@ -102,7 +102,7 @@ class LeaderDriver:
 
     @property
     def has_complete_backup(self) -> bool:
-        return self._backups.is_complete
+        return self._backups.is_complete and self._validator.backup.is_complete
 
     def get_status(self, is_confirmed: bool, answers_stop: bool = False) -> Status:
         status = self._backups.extend_status(self.leader.get_status(is_confirmed), answers_stop)

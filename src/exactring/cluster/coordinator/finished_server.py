@@ -18,15 +18,13 @@ from exactring.cluster.coordinator.done_delivery import DoneDelivery
 from exactring.cluster.coordinator.driver import HELLO_TIMEOUT_FACTOR
 from exactring.cluster.coordinator.http_api import get_health
 from exactring.cluster.coordinator.server import (
-    SHUTDOWN_TIMEOUT_S,
     collect_stop_signals,
     open_coordinator,
+    start_site,
 )
 from exactring.cluster.coordinator.worker_connection import WorkerConnection
-from exactring.cluster.network.credentials import load_http_server_context
 from exactring.cluster.settings import CoordinatorSettings
 from exactring.cluster.status import Status
-from exactring.transport.sockets import LISTEN_BACKLOG
 
 
 def announce_finished_job(
@@ -58,12 +56,8 @@ async def _serve_workers(
     application.router.add_get("/healthz", get_health)
     application.router.add_get("/v1/status", get_status)
     application.router.add_get(protocol.WORKER_PATH, serve_worker)
-    tls = load_http_server_context(settings.credentials) if settings.credentials else None
-    runner = web.AppRunner(application, access_log=None, shutdown_timeout=SHUTDOWN_TIMEOUT_S)
     async with AsyncExitStack() as stack:
-        await runner.setup()
-        stack.push_async_callback(runner.cleanup)
-        await web.SockSite(runner, listener, ssl_context=tls, backlog=LISTEN_BACKLOG).start()
+        await start_site(stack, application, settings, listener)
         await delivery.deliver_done(protocol.Done(0), lambda: bool(stop_signals))
         for connection in connections.values():
             connection.send(protocol.encode_message(protocol.CoordinatorExiting()))

@@ -75,7 +75,8 @@ def restore_run_settings(
         stored, paths = msgspec.json.decode(content, type=_ResolvedJob), decode_paths(content)
         bitmap_hashes = stored.job.list_bitmap_hashes()
         hashes = {*bitmap_hashes, stored.lineage_hash, stored.values_hash, stored.package_hash}
-        blobs |= {item: blob for item in hashes if (blob := store.read_blob(item))}
+        limits = dict.fromkeys(bitmap_hashes, -(-stored.job.data.record_count // 8))
+        blobs |= {x: blob for x in hashes if (blob := store.read_blob(x, limits.get(x)))}
     except (OSError, *DECODE_ERRORS):
         return None
     if hash_job(stored.job) != stored.job_hash or not hashes.issubset(blobs):

@@ -165,7 +165,8 @@ async def _serve_requests(
         elif settings.output is not None:
             tasks.append(asyncio.create_task(exporter.wait_for_earlier_bundle(settings.output)))
         if settings.run.validation_inputs:
-            tasks.append(asyncio.create_task(candidate.validator.run(lambda: candidate.driver)))
+            for run_loop in (candidate.validator.run, candidate.validator.back_up_results):
+                tasks.append(asyncio.create_task(run_loop(lambda: candidate.driver)))
         if settings.store_url is not None:
             tasks.append(asyncio.create_task(guard.wait_for_refusal()))
             tasks.append(asyncio.create_task(probe.probe_leader()))
@@ -250,7 +251,7 @@ async def _wait_for_end(
 
 
 async def _require_workers(run: RunSettings, candidate: Candidate) -> NoReturn:
-    """The bundle is written, so the workers may have exited for good. Raise if none connects."""
+    """The bundle is written, so the workers may have exited permanently. Raise if none connects."""
     timeout_s = WORKER_TIMEOUT_FACTOR * run.options.failure_timeout_s
     deadline_s = time.monotonic() + timeout_s
     while time.monotonic() < deadline_s:
@@ -297,7 +298,7 @@ async def _wait_for_stop(candidate: Candidate, stop_signals: list[int]) -> Statu
         was_confirmed, record_count = await _confirm_head(driver), driver.record_count
         driver.dispatch(StopRequested(None))
         while not driver.has_ended and signal.SIGINT not in stop_signals[1:]:
-            if driver.is_done:
+            if driver.is_done and not candidate.validator.is_pending(driver.leader):
                 # The workers of a shutdown may be gone, but then the last save confirms the head.
                 has_saved = was_confirmed and driver.record_count > record_count
                 return driver.get_status(has_saved or await _confirm_head(driver))
@@ -305,3 +306,17 @@ async def _wait_for_stop(candidate: Candidate, stop_signals: list[int]) -> Statu
     reason = "the coordinator exited without a final save"
     lacks_backup = driver is not None and not driver.has_complete_backup
     return Status(state="stopped", reason=reason, backup_error=reason if lacks_backup else None)
+
+
+async def start_site(
+    stack: AsyncExitStack,
+    application: web.Application,
+    settings: CoordinatorSettings,
+    listener: socket.socket,
+) -> None:
+    """Serve application on listener until stack is closed."""
+    tls = load_http_server_context(settings.credentials) if settings.credentials else None
+    runner = web.AppRunner(application, access_log=None, shutdown_timeout=SHUTDOWN_TIMEOUT_S)
+    await runner.setup()
+    stack.push_async_callback(runner.cleanup)
+    await web.SockSite(runner, listener, ssl_context=tls, backlog=LISTEN_BACKLOG).start()

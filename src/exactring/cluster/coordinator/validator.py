@@ -5,7 +5,6 @@ evaluates whatever its own event log lacks.
 """
 
 import asyncio
-import logging
 import os
 import subprocess
 from collections import Counter
@@ -17,20 +16,18 @@ import msgspec
 from exactring.cluster import validation_log
 from exactring.cluster.control.events import TICK_INTERVAL_S
 from exactring.cluster.control.leader import Leader
-from exactring.cluster.coordinator.backups import get_backup_path
 from exactring.cluster.coordinator.storage import EventLog
+from exactring.cluster.coordinator.validation_backup import ValidationBackup
 from exactring.cluster.processes import start_module
 from exactring.cluster.settings import CoordinatorSettings
 from exactring.cluster.status import FINAL_STATES, Status
 from exactring.cluster.validation_log import ValidationResult
 from exactring.errors import ExactringError
-from exactring.storage.backups.store import BackupStore
 from exactring.system.background import start_daemon_call
 
 EVALUATION_MODULE = "exactring.scoring.validation"
 FINAL_ATTEMPT_COUNT = 3  # failures after the job's end, after which the workers may exit
-RETRY_DELAY_FACTOR, BACKUP_TIMEOUT_FACTOR = 1, 6  # in failure timeouts
-_logger = logging.getLogger(__name__)
+RETRY_DELAY_FACTOR = 1  # in failure timeouts
 
 
 class _Driver(Protocol):
@@ -52,14 +49,15 @@ class Validator:
         self._failure_counts = Counter[int]()  # by step
         self._final_failure_count = 0
         self._problem: str | None = None
-        self._is_backup_outdated = False  # its event log lacks results
+        self.backup = ValidationBackup(settings.run, event_log)
         self.is_awaited = bool(settings.run.validation_inputs)  # False after SIGTERM
 
     def is_pending(self, leader: Leader) -> bool:
         """Return whether the workers and this process are still needed for validation."""
-        if not self.is_awaited or self._final_failure_count >= FINAL_ATTEMPT_COUNT:
-            return False
-        has_work = self._is_backup_outdated or bool(self._list_pending_steps(leader))
+        may_evaluate = self.is_awaited and self._final_failure_count < FINAL_ATTEMPT_COUNT
+        has_work = self.backup.is_pending or (
+            may_evaluate and bool(self._list_pending_steps(leader))
+        )
         return has_work and leader.get_status(False).state != "failed"
 
     def extend_status(self, status: Status, leader: Leader) -> Status:
@@ -71,7 +69,17 @@ class Validator:
             status = validation_log.add_results(
                 status, self._list_results(leader), _list_due_steps(leader)
             )
-        return msgspec.structs.replace(status, validation_error=self._problem)
+        backup_error = status.backup_error or self.backup.problem
+        return msgspec.structs.replace(
+            status, validation_error=self._problem, backup_error=backup_error
+        )
+
+    async def back_up_results(self, get_driver: Callable[[], _Driver | None]) -> NoReturn:
+        """The last backup may have copied the event log before the last result."""
+        while True:
+            await asyncio.sleep(TICK_INTERVAL_S)
+            if self.backup.problem or ((driver := get_driver()) and driver.is_done):
+                await self.backup.attempt_write()
 
     async def run(self, get_driver: Callable[[], _Driver | None]) -> NoReturn:
         retry_delay_s = RETRY_DELAY_FACTOR * self._settings.run.options.failure_timeout_s
@@ -109,6 +117,7 @@ class Validator:
             log = await self._event_log.read_lines()
             self._rows_hash = fields["rows_hash"]
             self._results = validation_log.read_results(log)
+            self.backup.add_steps(item.step for item in self._results)  # of an earlier process
             self._event_log.append(validation_log.VALIDATION_STARTED_EVENT, fields)
         while steps := self._list_pending_steps(leader):
             step = min(steps, key=lambda item: (self._failure_counts[item], item))
@@ -116,12 +125,9 @@ class Validator:
             fields = await self._call_child(step, leader)
             self._results.append(msgspec.convert(fields, ValidationResult))
             self._event_log.append(validation_log.VALIDATION_EVENT, fields)
-            self._is_backup_outdated = True
+            self.backup.add_steps([step])
             self._problem, self._final_failure_count = None, 0
         self._problem = None
-        if driver.is_done and self._is_backup_outdated:
-            await self._back_up_event_log()
-            self._is_backup_outdated = False
 
     def _list_pending_steps(self, leader: Leader) -> set[int]:
         return _list_due_steps(leader).difference(item.step for item in self._list_results(leader))
@@ -172,17 +178,6 @@ class Validator:
             process.kill()
             process.wait()
         self._process = self._rows_hash = None
-
-    async def _back_up_event_log(self) -> None:
-        """The last backup may have copied the log before the last result."""
-        if path := get_backup_path(self._settings.run):
-            timeout_s = BACKUP_TIMEOUT_FACTOR * self._settings.run.options.failure_timeout_s
-            try:
-                log = await self._event_log.read_lines()
-                write = start_daemon_call(lambda: BackupStore(path).write_events(log), "backup")
-                await asyncio.wait_for(asyncio.wrap_future(write), timeout_s)
-            except (ExactringError, OSError) as error:
-                _logger.warning("--backup %s lacks the last validation: %r", path, error)
 
 
 def _list_due_steps(leader: Leader) -> set[int]:

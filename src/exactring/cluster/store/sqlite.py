@@ -61,7 +61,7 @@ class SqliteBackend:
                 yield connection
         except (OSError, UnicodeDecodeError, sqlite3.Error) as error:
             if self._is_corruption(error):
-                self._set_aside_corrupt_file()
+                self._rename_corrupt_file()
             raise StoreError(f"SQLite store {self._path}: {error}") from error
 
     def _is_corruption(self, error: Exception) -> bool:
@@ -71,7 +71,7 @@ class SqliteBackend:
         # The module fails to decode an error message that quotes a damaged schema.
         return code & 0xFF in _CORRUPTION_CODES or isinstance(error, UnicodeDecodeError)
 
-    def _set_aside_corrupt_file(self) -> None:
+    def _rename_corrupt_file(self) -> None:
         """Turn a corrupt store into a lost one, which the machines' commit records cover."""
         _logger.warning("the store %s is corrupt; starting an empty one", self._path)
         with suppress(OSError):

@@ -55,6 +55,9 @@ class CheckedRecords:
     def open_slice(self, step: int, cursor: int, positions: range, is_own: bool) -> ReadRecords:
         return functools.partial(self._read_records, step, cursor, positions)
 
+    def announce_slice(self, first_step: int, positions: range, is_own: bool) -> None:
+        """It prefetches nothing."""
+
     def notify_idle_network(self) -> None:
         """It prefetches nothing."""
 

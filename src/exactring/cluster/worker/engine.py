@@ -11,7 +11,7 @@ from exactring.cluster.client import CoordinatorClient, UnavailableError
 from exactring.cluster.protocol import Plan
 from exactring.cluster.settings import WorkerSettings
 from exactring.cluster.worker.pages.page_prefetch import PagePrefetcher
-from exactring.cluster.worker.pages.page_windows import Window
+from exactring.cluster.worker.pages.page_windows import Window, is_bulk_slice
 from exactring.cluster.worker.resources import Resources
 from exactring.cluster.worker.state.loading import ChunksUnavailableError
 from exactring.datasets.bitmaps import Bitmaps
@@ -57,6 +57,10 @@ class Engine(NamedTuple):
                 )
         return functools.partial(_read_records, self.resources, source)
 
+    def announce_slice(self, first_step: int, positions: range, is_own: bool) -> None:
+        if isinstance(self.source, PagePrefetcher):
+            self.source.announce_slice(first_step, positions, is_own)
+
     def notify_idle_network(self) -> None:
         if isinstance(self.source, PagePrefetcher):
             self.source.notify_idle_network()
@@ -81,6 +85,13 @@ def _read_records(resources: Resources, source: RecordSource | None, indices: In
 
 def get_dataset(settings: WorkerSettings, plan: Plan) -> Path | None:
     return settings.dataset or (parse_path(plan.dataset_path) if plan.dataset_path else None)
+
+
+def has_bulk_slices(settings: WorkerSettings, plan: Plan) -> bool:
+    """Return whether the mean slice is fetched from an object store, without a margin."""
+    batch_size = plan.job.global_batch_size
+    positions = range(batch_size // max(1, sum(member.computes for member in plan.members)))
+    return isinstance(get_dataset(settings, plan), S3Path) and is_bulk_slice(positions, batch_size)
 
 
 def load_bitmaps(resources: Resources, plan: Plan) -> Bitmaps:

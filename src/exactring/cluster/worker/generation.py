@@ -4,6 +4,8 @@ import logging
 import os
 import time
 from collections.abc import Callable
+from concurrent.futures import Future
+from functools import partial
 
 import numpy as np
 
@@ -47,6 +49,7 @@ from exactring.step.executor import StepExecutor
 from exactring.step.pipeline import SliceSource
 from exactring.storage.commit_record import Failure
 from exactring.system import failpoints
+from exactring.system.background import start_daemon_call
 from exactring.transport.endpoint import Endpoint
 from exactring.transport.errors import ChecksumError, LinkError, RingAborted, RingError
 from exactring.transport.relays import RELAY_TABLE
@@ -72,6 +75,7 @@ class WorkerGeneration:
         self.saver = Saver(
             resources, self._reporter.send, self.cancellation, self.plan.save_interval_s
         )
+        self._last_round: Future[None] | None = None  # of the prefetch
         self.extra_flags = SaveFlags(0)
         self.has_ended = False
         self.standby: StandbyExecutor | None = None  # of plan.attempt; set before run
@@ -113,8 +117,13 @@ class WorkerGeneration:
         get_engine: Callable[[Plan, Layout], Engine],
     ) -> None:
         try:
-            self.cancellation.raise_if_cancelled()
-            self._run_training(endpoint, retained_state, get_engine)
+            try:
+                self.cancellation.raise_if_cancelled()
+                self._run_training(endpoint, retained_state, get_engine)
+            finally:
+                self._prefetch.close()
+                if self._last_round:  # it writes to the state
+                    self._last_round.exception()
         except CancelledError:
             pass
         except UnconfirmedOverflowError as error:
@@ -127,7 +136,6 @@ class WorkerGeneration:
                 retained_state.drop_state()  # also if no leader receives the report
             self._report_failure(error)
         finally:
-            self._prefetch.close()
             if self.standby:
                 self.standby.close()
             self.executor = self.step_loop = None
@@ -155,6 +163,15 @@ class WorkerGeneration:
         chunks = np.flatnonzero((ring_plan.holders == start.rank).any(axis=1)).tolist()
         with timer.measure_phase("reserve_chunks"):
             layout, held_state = retained_state.begin_generation(start, plan, chunks)
+        loader, loaded_chunks = (
+            ChunkLoader(resources, start, plan, self.cancellation),
+            retained_state.loaded_chunks,
+        )
+        load_prefetched = partial(
+            loader.load_prefetched_chunks, held_state, loaded_chunks, self._prefetch
+        )
+        if self._prefetch.list_streams():  # after a loss, the executor and links are not prepared
+            self._last_round = start_daemon_call(load_prefetched, "last-round")
         with timer.measure_phase("open_data"):
             engine = get_engine(plan, layout)
             if isinstance(engine.source, PagePrefetcher):
@@ -195,9 +212,11 @@ class WorkerGeneration:
                     executor.connect()
                 elif executor.context.held_state is not held_state:
                     raise RingAborted(f"the state was dropped after attempt {plan.attempt} began")
-            loader = ChunkLoader(resources, start, plan, self.cancellation)
             with timer.measure_phase("load"), resources.watchdog.declare_wait("peers"):
-                loader.load_chunks(layout, held_state, retained_state.loaded_chunks, self._prefetch)
+                if self._last_round:
+                    self._last_round.result()
+                self._prefetch.close()
+                loader.load_chunks(layout, held_state, loaded_chunks)
             with timer.measure_phase("check"):
                 loop.check_weights()
             with timer.measure_phase("release_chunks"):

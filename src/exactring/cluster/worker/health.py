@@ -23,7 +23,7 @@ from exactring.transport.wait_timer import WaitTimer
 _MIN_COMPUTING_SHARE = 0.01
 _COMPUTE_THREAD_NAMES = ("training", "compute", "loops")
 _THREAD_CLOCK_FLAGS = 6  # CPUCLOCK_PERTHREAD_MASK | CPUCLOCK_SCHED
-_STEAL_COLUMN = 8
+_STEAL_COLUMN, _BUSY_COLUMNS = 8, (1, 2, 3, 6, 7)  # user, nice, system, irq, softirq
 _PROCESSOR_COUNT = os.cpu_count() or 1
 _MAX_REPORTED_FRAMES = 16
 _MEAN_TIMER_INTERVAL = 0.04  # failure timeouts
@@ -39,7 +39,7 @@ class HealthMeter:
         self._progress_counts: tuple[int, int] = (0, 0)
         self._processor_time_s = time.process_time()
         self._thread_times_s: dict[int, float] = {}
-        self._stolen_s = _read_stolen_time_s() or 0.0
+        self._machine_times_s = _read_machine_times_s() or (0.0, 0.0)
         self._suspended_s = 0.0  # since the last heartbeat
         self._waits = WaitTimer()  # of the last heartbeat's executor, with its totals at that time
         self._wait_totals: tuple[float, int, dict[int, float]] = (0.0, 0, {})
@@ -123,8 +123,13 @@ class HealthMeter:
         }
         slowest_rank = max(transit_by_rank, key=transit_by_rank.__getitem__, default=0)
         processor_time_s, self._processor_time_s = self._processor_time_s, time.process_time()
-        stolen_s, self._stolen_s = self._stolen_s, _read_stolen_time_s() or self._stolen_s
-        suspended_s, self._suspended_s = max(self._suspended_s, self._stolen_s - stolen_s), 0.0
+        previous_times_s = self._machine_times_s
+        self._machine_times_s = _read_machine_times_s() or previous_times_s
+        stolen_s, busy_s = (
+            max(0.0, now_s - previous_s)
+            for now_s, previous_s in zip(self._machine_times_s, previous_times_s, strict=True)
+        )
+        suspended_s, self._suspended_s = max(self._suspended_s, stolen_s / _PROCESSOR_COUNT), 0.0
         waiting_s = max(0.0, self._wait_totals[0] - waited_s)
         return TimeUsage(
             duration_s=duration_s,
@@ -136,14 +141,18 @@ class HealthMeter:
             slowest_rank=slowest_rank,
             slowest_transit_s=transit_by_rank.get(slowest_rank, 0.0),
             received_byte_count=max(0, self._wait_totals[1] - byte_count),
+            stolen_s=stolen_s,
+            busy_s=busy_s,
         )
 
 
-def _read_stolen_time_s() -> float | None:
-    """Return how long the hypervisor has kept an average processor from running."""
+def _read_machine_times_s() -> tuple[float, float] | None:
+    """Return the steal time and the busy time since boot, each summed over all processors."""
     try:
         with open("/proc/stat", "rb") as file:
-            tick_count = int(file.readline().split()[_STEAL_COLUMN])
+            columns = file.readline().split()
     except OSError:
         return None
-    return tick_count / os.sysconf("SC_CLK_TCK") / _PROCESSOR_COUNT
+    tick_s = 1 / os.sysconf("SC_CLK_TCK")
+    busy_tick_count = sum(int(columns[index]) for index in _BUSY_COLUMNS)
+    return int(columns[_STEAL_COLUMN]) * tick_s, busy_tick_count * tick_s

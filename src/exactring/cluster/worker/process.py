@@ -35,7 +35,7 @@ from exactring.cluster.worker.leader.stall_reports import is_stall_reporter, rep
 from exactring.cluster.worker.resources import Resources, Send
 from exactring.cluster.worker.state.backup_upload import BackupUploader
 from exactring.cluster.worker.state.history_copy import copy_history
-from exactring.cluster.worker.state.loading import copy_chunks
+from exactring.cluster.worker.state.loading import CopyControl, copy_chunks
 from exactring.cluster.worker.state.saving import SaveFlags
 from exactring.cluster.worker.state.surplus_deletion import delete_surplus
 from exactring.cluster.worker.threads import RESTART_EXIT_CODE, SerialThread
@@ -71,7 +71,7 @@ class _WorkerProcess:
     def __init__(self, settings: WorkerSettings, supervisor: SupervisorLink) -> None:
         directory = settings.data_directory
         self._directory_lock = enter_directory(directory, partial(delete_caches, directory))
-        store_run_summary(directory)  # before a damaged history is set aside
+        store_run_summary(directory)  # before a damaged history is renamed
         history = Replica(directory)
         self._machine = MachineId(settings.machine, history.open_for_writing())
         path = directory.resolve()  # it may be replaced while the machine's other workers run
@@ -89,6 +89,7 @@ class _WorkerProcess:
         self._history_thread = SerialThread("history")
         self._promise_thread = SerialThread("promise")  # reads while the other waits for an fsync
         self._repair_thread = SerialThread("repair")
+        self._copy_control = CopyControl()  # of the last CopyChunks
         self._deletion_thread = SerialThread("surplus-deletion")
         self._copy_thread = SerialThread("history-copy")
         self._uploader = BackupUploader(history.checkpoints)
@@ -217,6 +218,7 @@ class _WorkerProcess:
         plan_relay.observe_message(None)
         self._training.cancel_preparation()
         self._uploader.end_upload()
+        self._copy_control.end_pacing()
         self._expects_leader = True
         self._training.job_end.has_received_done = has_job_ended = False
         if self._is_stalled():  # a new leader must not wait to adopt that generation
@@ -293,8 +295,11 @@ class _WorkerProcess:
             case protocol.CopyHistory():
                 self._copy_thread.submit(lambda: copy_history(resources, message, send))
             case protocol.CopyChunks():
-                self._repair_thread.submit(lambda: copy_chunks(resources, message))
+                self._copy_control = control = CopyControl()
+                self._repair_thread.submit(lambda: copy_chunks(resources, message, control))
                 self._repair_thread.submit(lambda: send(protocol.ChunksCopied()))
+            case protocol.EndCopyPacing(is_cancelled):
+                self._copy_control.end_pacing(is_cancelled)
             case protocol.DeleteSurplus():
                 self._deletion_thread.submit(lambda: delete_surplus(resources, message))
                 self._deletion_thread.submit(lambda: send(protocol.SurplusDeleted()))

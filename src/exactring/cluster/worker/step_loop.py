@@ -12,6 +12,7 @@ from exactring.cluster.protocol import (
     Start,
     Timings,
 )
+from exactring.cluster.worker.engine import has_bulk_slices
 from exactring.cluster.worker.pages.page_prefetch import PagePrefetcher
 from exactring.cluster.worker.phase_timer import PhaseTimer
 from exactring.cluster.worker.resources import Resources, Send
@@ -59,7 +60,13 @@ class StepLoop:
         self._held_state, self._retained_state = held_state, retained_state
         self._executor = executor
         self._saver, self._send, self._get_save_flags = saver, send, get_save_flags
-        self._pipeline = StepPipeline(executor, source, plan.last_step, plan.slice_sizes)
+        self._pipeline = StepPipeline(
+            executor,
+            source,
+            plan.last_step,
+            plan.slice_sizes,
+            has_bulk_slices(resources.settings, plan),
+        )
         self._reported_byte_count = 0
         self.recent_step_s = 0.0  # a maximum of the steps' durations that decays
         self.step_started_at_s = 0.0
@@ -117,7 +124,7 @@ class StepLoop:
         while not is_last:
             step, self.step_started_at_s = step + 1, started_at_s
             overflow, flags = self._run_step(step)
-            if step == plan.step + 1 and self._start.rank == 0:
+            if step == plan.step + 1:
                 timer.end_last_phase("first_step")
                 self._send(FirstStepCompleted(self._start.generation, timer.durations_s))
             previous_s, started_at_s = started_at_s, time.monotonic()

@@ -187,7 +187,7 @@ class FileNotation(FrozenNotation):
         own_mark: str | None = get_only_item(finder.collect_evidence("number", (name,)) - {None})
         return finder.dialect.decimal_mark or own_mark
 
-    def find_doubtful_mark(
+    def find_ambiguous_decimal_mark(
         self, names: Sequence[str], texts: pa.Array, sentinels: tuple[float, ...]
     ) -> str | None:
         finder = self._finder
@@ -207,7 +207,7 @@ class FileNotation(FrozenNotation):
     def _check_shapes(self, name: str, shapes: int, sentinels: tuple[float, ...]) -> str | None:
         """A writer gives all fractions of a column equal decimals, or each its shortest digits.
 
-        So values like 1.234 are doubtful beside an integer or with a currency symbol, unless a
+        So values like 1.234 are ambiguous beside an integer or with a currency symbol, unless a
         value of the same column, in any file, is unambiguous.
         """
         finder, ambiguous = self._finder, sum(number_shapes.AMBIGUOUS_SHAPES.values())
@@ -219,10 +219,10 @@ class FileNotation(FrozenNotation):
         if not shapes or union & number_shapes.UNAMBIGUOUS_MARK or not union & ambiguous:
             return None
         mark = "." if union & number_shapes.AMBIGUOUS_POINT else ","
-        is_doubtful = union & (number_shapes.INTEGER | number_shapes.CURRENCY_SYMBOL)
+        is_ambiguous = union & (number_shapes.INTEGER | number_shapes.CURRENCY_SYMBOL)
         if mark == finder.stored.decimal_mark:  # a few new rows may well be 5 and 4.125
-            is_doubtful = union & number_shapes.INTEGER and union & number_shapes.TRAILING_ZERO
-        return mark if is_doubtful and not finder.has_unambiguous_mark(name, sentinels) else None
+            is_ambiguous = union & number_shapes.INTEGER and union & number_shapes.TRAILING_ZERO
+        return mark if is_ambiguous and not finder.has_unambiguous_mark(name, sentinels) else None
 
     def find_date_order(self, name: str) -> str | None:
         finder, stored = self._finder, self._finder.stored.date_orders

@@ -52,7 +52,7 @@ from exactring.ingest.fit.weight_rounding import WeightRounding
 from exactring.ingest.lineage import build_lineage, write_lineage
 from exactring.ingest.options import Dialect, PrepareOptions, normalize_name
 from exactring.ingest.plan.duplicate_files import check_duplicate_files
-from exactring.ingest.prepare import PrepareResult
+from exactring.ingest.result import PrepareResult
 from exactring.ingest.sources.chunk import CellError
 from exactring.ingest.sources.file_hashes import SourceHasher
 from exactring.ingest.sources.listing import Inputs, list_sources

@@ -252,7 +252,7 @@ class KindProfiles:
         counts = self.get_counts(name)
         return counts["clock or tenor"] < counts["duration"] == counts["all"] >= _MIN_QUANTITY_COUNT
 
-    def is_doubtful_date(self, name: str) -> bool:
+    def is_ambiguous_date(self, name: str) -> bool:
         """Return whether the column is one of dates only by spellings that codes have too."""
         return self.infer_kind(name) == "date" and not self._has_plain_dates(name)
 

@@ -194,7 +194,8 @@ class _ColumnAccount:
         if self._summary.is_widened:
             self._warn(f"column {column.name!r} had only integers as keys, and now has text")
         has_carried = bool(column.carried or column.carried_ranges)
-        has_new_misses, has_losses = self._report_given(), self._has_losses()
+        new_miss_count, has_losses = self._report_given(), self._has_losses()
+        has_new_misses = new_miss_count > 0
         is_unaccounted = has_losses or has_new_misses
         # Without a profile, the files in which carried values match show what the keys were like.
         matched = merge_columns([item for item in self._files if item.carried_rows] or self._files)
@@ -204,7 +205,7 @@ class _ColumnAccount:
         comparison = KeyComparison(column, profile, self._files, total, is_unaccounted, is_key)
         change = comparison.find_inexact_keys(is_feature)
         if has_carried or (has_new_misses and stored.profile):
-            change = change or comparison.find_change()
+            change = change or comparison.find_change(self._count_absent_rows() + new_miss_count)
         if is_first_conversion := stored.is_converted and not stored.value_sample:
             change = change or self._check_converted_keys(comparison, has_losses)
         is_unverified = stored.has_unverified_exclusions or (
@@ -255,12 +256,12 @@ class _ColumnAccount:
         """Without a sample of the excluded keys, any key of a new form may be one of them."""
         total, has_new_forms = self._total, comparison.has_new_forms()
         if self.column.stored.profile:
-            is_doubtful = has_new_forms and (has_losses or bool(total.renamed_indices))
+            may_be_changed = has_new_forms and (has_losses or bool(total.renamed_indices))
         else:
             has_most_values = 2 * self._count_matched_values() >= self._summary.carried_value_count
             is_proved = bool(total.carried_rows) and has_most_values and comparison.has_one_form()
-            is_doubtful = has_losses and (has_new_forms or self.has_dates or not is_proved)
-        if not is_doubtful:
+            may_be_changed = has_losses and (has_new_forms or self.has_dates or not is_proved)
+        if not may_be_changed:
             return None
         description = "that cannot be compared with the excluded ones of an earlier release"
         return Change(description, total.list_shape_examples())
@@ -307,6 +308,11 @@ class _ColumnAccount:
             for name in (names if column.stored.profile or column.stored.is_converted else ())
         )
 
+    def _count_absent_rows(self) -> int:
+        """Return how many records of the carried values the input lacks, at least."""
+        row_count = self.column.stored.selected_counts.get(VALUES, 0) - self._total.carried_count
+        return max(row_count, self._summary.carried_value_count - self._count_matched_values())
+
     def _count_matched_values(self) -> int:
         table, starts = self.column.carried.load_rows(), self._total.list_rows("carried")
         stops = find_rows(table, table[starts] + np.uint64(1))[0]  # values may share a form
@@ -322,8 +328,8 @@ class _ColumnAccount:
         indices = find_rows(self.column.carried.load_rows(), rows)[0]
         return bool(np.isin(indices, self._total.list_rows("carried")).sum() < count_values(rows))
 
-    def _report_given(self) -> bool:
-        """Warn of variants and of unmatched exclusions. Return whether a new value is unmatched."""
+    def _report_given(self) -> int:
+        """Warn of variants and of unmatched exclusions. Count the new values that are unmatched."""
         column, total, name = self.column, self._total, self.column.name
         matched_rows = [total.list_rows("given")]
         if total.variant_keys:
@@ -352,13 +358,14 @@ class _ColumnAccount:
         is_missed = np.ones(value_indices.max(initial=-1) + 1, np.bool_)
         is_missed[value_indices[np.isin(rows, np.concatenate(matched_rows))]] = False
         if not is_missed.any():
-            return False
+            return 0
         given = read_given_exclusions(self._plan, self._options, column.stored)[0]
         self._warn(given.describe_misses(is_missed))
         if self._plan.feature_kinds.get(name) == "text":
             self.missed_digests = given.digest_spellings(is_missed)
         missed_rows = column.given.load_rows()[rows[is_missed[value_indices]]]
-        return not find_rows(column.carried.load_rows(), missed_rows)[1].all()
+        is_new = ~find_rows(column.carried.load_rows(), missed_rows)[1]
+        return len(np.unique(value_indices[is_missed[value_indices]][is_new]))
 
     def _report_change(self, change: Change) -> None:
         name, index = self.column.name, change.file_index

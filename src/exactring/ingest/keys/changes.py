@@ -20,7 +20,11 @@ from exactring.ingest.keys.evidence import (
 )
 from exactring.ingest.keys.layouts import LayoutComparison, extend_rare_layouts
 from exactring.ingest.keys.matching import VALUES, ColumnPlan
-from exactring.ingest.keys.profiling import has_few_affixes, list_known_entries
+from exactring.ingest.keys.profiling import (
+    count_shared_numbers,
+    has_few_affixes,
+    list_known_entries,
+)
 from exactring.ingest.keys.shapes import (
     OPAQUE_PATTERNS,
     SAMPLE_SIZE,
@@ -96,10 +100,8 @@ class KeyComparison:
         self._has_identifiers = key_count >= min(
             _MIN_IDENTIFIER_COUNT, max(_MIN_SIGNIFICANT_COUNT, profile.max_row_count / 3)
         )
-        numbers = decode_rows(profile.sample)[:, 0]
         # If so, as with A7 beside B7, equal digits do not make two keys alike.
-        self._shared_number_count = int((numbers[1:] == numbers[:-1]).sum())
-        self._has_shared_numbers = 4 * self._shared_number_count > len(numbers)
+        self._shared_number_count, self._has_shared_numbers = count_shared_numbers(profile)
         # If so, the keys are numbers with affixes. Otherwise their text shapes are compared.
         self._is_regular = _has_regular_patterns(profile)
         counters = self._counters if self._is_regular and has_few_affixes(profile) else {}
@@ -160,7 +162,8 @@ class KeyComparison:
             len(profile.text_shapes) == 1 or is_one_counter(profile.shapes)
         )
 
-    def find_change(self) -> Change | None:
+    def find_change(self, absent_row_count: int) -> Change | None:
+        """absent_row_count is that of the records of all excluded values that the input lacks."""
         if keys := self._total.examples.get("returned"):
             return Change("that are other spellings of excluded ones", keys)
         if keys := self._total.examples.get("extended"):
@@ -177,7 +180,7 @@ class KeyComparison:
             or self._find_contained_value()
             or self._find_respelled_sample()
             or next(self._list_shape_changes(), None)
-            or self._find_unexplained_layout()
+            or self._find_unexplained_layout(absent_row_count)
         )
 
     def list_new_keys(self) -> list[str]:
@@ -195,12 +198,12 @@ class KeyComparison:
         is_mixed = counts.get("float", 0) < counts.get("present", 0)
         for index, item in enumerate(self._files):
             count = item.counts.get("inexact", 0)
-            is_doubtful = bool(column.ranges) or (
+            may_be_rounded = bool(column.ranges) or (
                 is_mixed and 2 * count > item.counts.get("present", 0)
             )
-            is_doubtful &= not is_feature
-            is_doubtful |= self._is_unaccounted and bool(column.carried or column.given)
-            if is_doubtful and 2 * count > item.counts.get("float", 0):
+            may_be_rounded &= not is_feature
+            may_be_rounded |= self._is_unaccounted and bool(column.carried or column.given)
+            if may_be_rounded and 2 * count > item.counts.get("float", 0):
                 description = (
                     "of which each stands for several integers, because a float rounded it"
                 )
@@ -218,10 +221,12 @@ class KeyComparison:
         """They have no shape, and their canonical form is exact."""
         return self._column.kind == "number" and any("." in item for item in self._patterns)
 
-    def _find_unexplained_layout(self) -> Change | None:
+    def _find_unexplained_layout(self, absent_row_count: int) -> Change | None:
         if not self._compares_layouts:
             return None
-        keys = self._layouts.list_unexplained_keys(self._missed_row_count, self._is_accounted)
+        keys = self._layouts.list_unexplained_keys(
+            self._missed_row_count, absent_row_count, self._is_accounted
+        )
         return Change(_NEW_SHAPE, keys) if keys else None
 
     def _has_fewer_records(self, evidence: ColumnEvidence) -> bool:

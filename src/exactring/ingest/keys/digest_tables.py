@@ -26,7 +26,8 @@ from exactring.ingest.keys.key_hashes import hash_keys
 from exactring.ingest.sources.chunk import Mask
 from exactring.ingest.sources.lines import get_text_buffers
 from exactring.job.arrays import Int64Array
-from exactring.kernels.jit import compile_kernel
+from exactring.kernels.ir.memory import get_address, prefetch
+from exactring.kernels.jit import compile_kernel, inline_kernel
 from exactring.kernels.sha256 import hash_messages
 from exactring.object_store import S3Path
 from exactring.system.files import create_directory, open_output, sync_file
@@ -39,6 +40,7 @@ BLOCK_ROW_COUNT = 1 << 20
 # A digest is the hash of a key's vocabulary hash, so a vocabulary's excluded keys can be found.
 _DIGEST_DOMAIN = b"excluded\n"
 _MESSAGE = np.dtype([("domain", "S9"), ("hash", "V32")])
+_PREFETCH_ROW_COUNT, _ESTIMATE_COUNT = 64, 4
 _ROWS_TYPE = "Array(uint64, 2, 'C', readonly=True)"
 
 
@@ -95,17 +97,20 @@ def sort_rows(*parts: Rows) -> Rows:
     return np.delete(rows, ties[rows[ties, 1] ^ rows[ties + 1, 1] <= FIRST_BIT], axis=0)
 
 
-@compile_kernel(f"void({_ROWS_TYPE}, {_ROWS_TYPE}, uint64, int64[::1], boolean[::1])")
-def _search_rows(
-    table: Rows, rows: Rows, bits: np.uint64, indices: Int64Array, is_found: Mask
+@inline_kernel
+def _search_block(
+    table: Rows,
+    rows: Rows,
+    bits: np.uint64,
+    first: int,
+    scale: float,
+    indices: Int64Array,
+    is_found: Mask,
 ) -> None:
-    """Digests are uniform, so interpolation takes about 4 probes where bisection takes 28."""
-    last = table[len(table) - 1, 0] if len(table) > 0 else np.uint64(0)  # a sample ends early
-    scale = len(table) / (float(last) + 2.0**32)
-    for row in range(len(rows)):
+    """Replace the estimates in indices by the lower bounds, for the block of rows from first."""
+    for row in range(first, min(first + _PREFETCH_ROW_COUNT, len(rows))):
         high, low = rows[row, 0], rows[row, 1] & bits
-        start, stop, probe, probe_count = 0, len(table), int(float(high) * scale), 0
-        start = stop if high > last else start
+        start, stop, probe, probe_count = 0, len(table), indices[row], 0
         while start < stop:
             probe = min(max(probe, start), stop - 1) if probe_count < 12 else (start + stop) // 2
             other = table[probe, 0]
@@ -119,6 +124,26 @@ def _search_rows(
         is_found[row] = (
             start < len(table) and table[start, 0] == high and table[start, 1] & bits == low
         )
+
+
+@compile_kernel(f"void({_ROWS_TYPE}, {_ROWS_TYPE}, uint64, int64[::1], boolean[::1])")
+def _search_rows(
+    table: Rows, rows: Rows, bits: np.uint64, indices: Int64Array, is_found: Mask
+) -> None:
+    """Digests are uniform, so interpolation takes about 4 probes where bisection takes 28.
+
+    The first probes only estimate the index, and are prefetched for a block of rows at a time.
+    """
+    last = table[len(table) - 1, 0] if len(table) > 0 else np.uint64(0)  # a sample ends early
+    scale = len(table) / (float(last) + 2.0**32)
+    for first in range(0, len(rows), _PREFETCH_ROW_COUNT):
+        for estimate_index in range(_ESTIMATE_COUNT * (len(table) > 0)):
+            for row in range(first, min(first + _PREFETCH_ROW_COUNT, len(rows))):
+                probe = indices[row] if estimate_index else 0
+                probe += int((float(rows[row, 0]) - float(table[probe, 0])) * scale)
+                indices[row] = probe = min(max(probe, 0), len(table) - 1)
+                prefetch(get_address(table, 2 * probe))
+        _search_block(table, rows, bits, first, scale, indices, is_found)
 
 
 def find_rows(table: Rows, rows: Rows, bits: np.uint64 = FORM_BITS) -> tuple[Int64Array, Mask]:

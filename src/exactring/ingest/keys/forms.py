@@ -1,5 +1,6 @@
 """The forms by which a value and a key are compared. They match if they have one in common."""
 
+import functools
 import itertools
 import re
 from collections.abc import Sequence
@@ -11,6 +12,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from exactring.datasets.manifest import ColumnKind, ValueRules
+from exactring.engines.parallel import OrderedPool
 from exactring.errors import InputError
 from exactring.ingest.keys.canonical import (
     ColumnKeys,
@@ -39,7 +41,7 @@ from exactring.job.arrays import Int64Array
 
 ISO_DATE = r"^(?:[1-9]\d{3}|000[1-9])-\d\d-\d\d(?:[ T].+)?$"
 _NUMERIC_DATE = r"^(?:\d{4}[-./]\d\d[-./]\d\d|\d\d?[-./]\d\d?[-./]\d{4})(?:$|[ T])"
-_BLOCK_VALUE_COUNT = 1 << 18
+_BLOCK_VALUE_COUNT, _DIGEST_THREAD_COUNT = 1 << 17, 4
 _WHITESPACE = (
     "\t\n\v\f\r\x1c\x1d\x1e\x1f \x85\xa0\u1680\u2000\u2001\u2002\u2003\u2004\u2005\u2006\u2007"
     "\u2008\u2009\u200a\u2028\u2029\u202f\u205f\u3000"
@@ -60,6 +62,7 @@ class ValueReading(NamedTuple):
     rules: ValueRules
     notation: Notation
     has_days: bool = False  # the keys are local days, so the offset of a time does not apply
+    has_text_keys: bool = False  # in earlier datasets, even if kind says that most are numbers
 
     def build_column(self, texts: Sequence[str], is_iso: bool = False) -> Column:
         """Only an empty text is missing. With is_iso, no --date-format applies."""
@@ -122,35 +125,43 @@ def digest_values(
 
     With has_unfolded_form, each key is a form too, by which a vocabulary's line is found.
     """
+    digest_block = functools.partial(_digest_block, reading, texts, has_unfolded_form)
     rows, indices, sample = [NO_ROWS], [np.empty(0, np.int64)], NO_ROWS
-    for start in range(0, len(texts), _BLOCK_VALUE_COUNT):
-        block = texts[start : start + _BLOCK_VALUE_COUNT]
-        periods = read_periods(reading, block)
-        times = format_time_forms(build_text_array(itertools.chain(*periods.values())))
-        digests = digest_texts(reading.name, times)
-        rows.append(build_rows(digests, digests, True))
-        indices.append(
-            start + np.repeat([*periods], [*map(len, periods.values())]).astype(np.int64)
-        )
-        if periods:  # outside a column of dates, a day is also a variant of 20200315
-            is_date = reading.kind == "date"
-            block = [
-                "" if i in periods and (is_date or ":" in x) else x for i, x in enumerate(block)
-            ]
-        kind: ColumnKind = "number" if reading.kind == "number" else "text"
-        keys = read_keys(reading.build_column(block, is_iso=True), kind, is_strict=True)
-        keys = keys.expand_rows()
-        forms, owners = keys.folded_forms
-        is_first = (np.arange(len(forms)) < len(block)) & ~np.isin(owners, [*periods])
-        if has_unfolded_form:
-            forms, owners = pa.concat_arrays([forms, keys.keys]), np.append(owners, keys.codes)
-            is_first = np.pad(is_first, (0, len(block)))
-        is_kept = keys.is_present[owners]
-        digests = digest_texts(reading.name, keys.keys.fill_null(" "))[owners[is_kept]]
-        form_digests = digest_texts(reading.name, forms.filter(is_kept))
-        rows.append(build_rows(form_digests, digests, is_first[is_kept]))
-        indices.append(start + owners[is_kept])
-        sample = thin_sample(sample, describe_keys(keys).entries[keys.is_present])
+    with OrderedPool(_DIGEST_THREAD_COUNT) as pool:
+        for block in pool.map_items(digest_block, range(0, len(texts), _BLOCK_VALUE_COUNT)):
+            rows.append(block.rows)
+            indices.append(block.value_indices)
+            sample = thin_sample(sample, block.sample)
+    return ValueRows(np.concatenate(rows), np.concatenate(indices), sample)
+
+
+def _digest_block(
+    reading: ValueReading, texts: Sequence[str], has_unfolded_form: bool, start: int
+) -> ValueRows:
+    """The sample of the result is not thinned."""
+    block = texts[start : start + _BLOCK_VALUE_COUNT]
+    periods = read_periods(reading, block)
+    times = format_time_forms(build_text_array(itertools.chain(*periods.values())))
+    digests = digest_texts(reading.name, times)
+    rows = [build_rows(digests, digests, True)]
+    indices = [start + np.repeat([*periods], [*map(len, periods.values())]).astype(np.int64)]
+    if periods:  # outside a column of dates, a day is also a variant of 20200315
+        is_date = reading.kind == "date"
+        block = ["" if i in periods and (is_date or ":" in x) else x for i, x in enumerate(block)]
+    kind: ColumnKind = "number" if reading.kind == "number" else "text"
+    keys = read_keys(reading.build_column(block, is_iso=True), kind, is_strict=True)
+    keys = keys.expand_rows()
+    forms, owners = keys.folded_forms
+    is_first = (np.arange(len(forms)) < len(block)) & ~np.isin(owners, [*periods])
+    if has_unfolded_form:
+        forms, owners = pa.concat_arrays([forms, keys.keys]), np.append(owners, keys.codes)
+        is_first = np.pad(is_first, (0, len(block)))
+    is_kept = keys.is_present[owners]
+    digests = digest_texts(reading.name, keys.keys.fill_null(" "))[owners[is_kept]]
+    form_digests = digest_texts(reading.name, forms.filter(is_kept))
+    rows.append(build_rows(form_digests, digests, is_first[is_kept]))
+    indices.append(start + owners[is_kept])
+    sample = describe_keys(keys).entries[keys.is_present]
     return ValueRows(np.concatenate(rows), np.concatenate(indices), sample)
 
 

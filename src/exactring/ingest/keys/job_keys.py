@@ -93,14 +93,19 @@ class JobSelection(NamedTuple):
     items: list[StoredExclusion]  # the form in which the exclusion carries over
 
 
-def select_job_records(directory: Path, column_filter: ColumnFilter) -> JobSelection:
-    """Raises InputError if column_filter selects no record, unless `prepare` has excluded them."""
-    manifest, name = read_manifest(directory), normalize_name(column_filter.column)
-    if name not in (names := [column.name for column in manifest.key_columns]):
+def check_key_column(directory: Path, manifest: Manifest, column_filter: ColumnFilter) -> None:
+    names = [column.name for column in manifest.key_columns]
+    if normalize_name(column_filter.column) not in names:
         raise InputError(
             f"an exclusion names column {column_filter.column!r}, but the key columns of "
             f"{directory} are {names}; run `prepare` with --key {column_filter.column}"
         )
+
+
+def select_job_records(directory: Path, column_filter: ColumnFilter) -> JobSelection:
+    """Raises InputError if column_filter selects no record, unless `prepare` has excluded them."""
+    manifest, name = read_manifest(directory), normalize_name(column_filter.column)
+    check_key_column(directory, manifest, column_filter)
     stored = read_dataset_exclusions(directory)
     given, (rows, value_indices, sample), items = _read_job_filter(manifest, column_filter)
     _refuse_ambiguous_texts(directory, given, column_filter, stored.get_column(name))

@@ -1,7 +1,7 @@
 """Keys in a layout that the column never had are refused, unless something explains them.
 
-The explanations are variants of earlier keys, a counter, and chance. A new series is none: it
-passes only if no exclusion can have a record in it (journal/unexplained-key-layouts.md).
+The explanations are variants of earlier keys, a counter, and chance. A new series passes only
+if it replaces neither excluded records nor other earlier keys (journal/unexplained-key-layouts.md).
 """
 
 import functools
@@ -84,15 +84,20 @@ class LayoutComparison:
         """Return examples of the layouts that are neither variants nor part of a counter."""
         return [item.example for item in self._list_new_groups(missed_row_count)]
 
-    def list_unexplained_keys(self, missed_row_count: int, is_accounted: bool) -> list[str]:
-        """Return examples. missed_row_count is that of the records which the exclusions lost.
+    def list_unexplained_keys(
+        self, missed_row_count: int, absent_row_count: int, is_accounted: bool
+    ) -> list[str]:
+        """Return examples. missed_row_count is the net count of records that the exclusions lost.
 
+        absent_row_count has one or more for each unmatched value, and no new match offsets it.
         is_accounted says that each excluded record was found, so a changed key can only be a copy.
         """
         groups = self._list_new_groups(missed_row_count)
         if self._is_complete:
             groups = [item for item in groups if not self._is_rare(item)]
-            groups = self._list_possible_copies(groups) if is_accounted else groups
+            absent_row_count = max(absent_row_count, missed_row_count)
+            if is_accounted or self._are_added_series(groups, absent_row_count):
+                groups = self._list_possible_copies(groups)
         return [item.example for item in groups]
 
     def _is_usual(self, code: int, item: LayoutEvidence) -> bool:
@@ -244,6 +249,22 @@ class LayoutComparison:
         lost_row_count = lost_count * self._rows_per_entry + missed_row_count
         return row_count <= 2 * lost_row_count or 2 * self._lost_count > len(self._current)
 
+    def _are_added_series(self, groups: list[LayoutEvidence], missed_row_count: int) -> bool:
+        """Return whether groups are series with a new prefix that replace no earlier keys.
+
+        A renumbering takes some earlier keys out of their layouts. A snapshot still has all of
+        them, apart from the excluded ones, and a file of new records has at most the sentinels.
+        """
+        are_series = all(self._is_series(item) and _has_new_prefix(item) for item in groups)
+        if self.has_repeated_keys or not (are_series and self._has_usual_keys):
+            return False
+        if self._lost_count == 0:
+            return not self._may_replace(_count_rows(groups), missed_row_count)
+        if _count_rows(groups) <= 2 * missed_row_count:
+            return False
+        has_one_key = any(item.min_number == item.max_number for item in groups)
+        return self._lost_count > (1 - _MAX_STRAY_SHARE) * len(self._current) and not has_one_key
+
     def _list_possible_copies(self, groups: list[LayoutEvidence]) -> list[LayoutEvidence]:
         """Return those that may be a changed month of a panel, which leaves no key missing."""
         copied_count = _MIN_COPIED_SHARE * self._key_count
@@ -257,9 +278,8 @@ class LayoutComparison:
 
     def _is_series(self, item: LayoutEvidence) -> bool:
         """Hashes and tokens spread over all the numbers of their size, and a counter does not."""
-        has_new_prefix = not item.has_known_affix and decode_shape(item.shape)[0] == "A9"
         is_new_block = self._is_consecutive(item) and not item.found_indices
-        return is_new_block or (has_new_prefix and 0 < item.max_number < 2 * item.min_number)
+        return is_new_block or (_has_new_prefix(item) and 0 < item.max_number < 2 * item.min_number)
 
 
 def extend_rare_layouts(profile: KeyProfile, total: ColumnEvidence) -> Iterator[RareLayouts]:
@@ -274,6 +294,10 @@ def extend_rare_layouts(profile: KeyProfile, total: ColumnEvidence) -> Iterator[
                     del rare[code]
         is_compared = 2 * len(earlier.keys() | layouts.keys()) <= MAX_LAYOUT_COUNT
         yield tuple(sorted(rare.items())) if is_compared else ()
+
+
+def _has_new_prefix(item: LayoutEvidence) -> bool:
+    return not item.has_known_affix and decode_shape(item.shape)[0] == "A9"
 
 
 def _hash_key(key: str) -> int:

@@ -173,6 +173,7 @@ def _get_kind(plan: ReadPlan, stored: StoredKeyColumn) -> ColumnKind:
 def _list_readings(plan: ReadPlan, stored: StoredKeyColumn) -> dict[str, ValueReading]:
     """Return one reading for each distinct notation of the column, by its description."""
     name, kind, readings = stored.name, _get_kind(plan, stored), dict[str, ValueReading]()
+    has_text_keys = stored.type == "text" and name not in plan.feature_kinds
     for index in range(len(plan.sources)):
         notation = plan.get_notation(index).get_selection_notation()
         shapes = *AMBIGUOUS_PATTERNS, *UNAMBIGUOUS_SHAPES
@@ -180,9 +181,10 @@ def _list_readings(plan: ReadPlan, stored: StoredKeyColumn) -> dict[str, ValueRe
         description = repr(
             (kind, name in plan.feature_kinds, formats, notation.find_date_order(name))
         )
-        readings.setdefault(
-            description, ValueReading(name, kind, plan.rules, notation, stored.type == "day")
+        reading = ValueReading(
+            name, kind, plan.rules, notation, stored.type == "day", has_text_keys
         )
+        readings.setdefault(description, reading)
     return readings
 
 

@@ -25,6 +25,7 @@ from exactring.ingest.keys.forms import ISO_DATE
 from exactring.ingest.keys.given import MAX_EXAMPLE_COUNT
 from exactring.ingest.keys.matching import VALUES, ColumnPlan, KeyMatches
 from exactring.ingest.keys.shapes import (
+    OPAQUE_PATTERNS,
     SAMPLE_SIZE,
     KeyDescriptions,
     decode_shape,
@@ -41,6 +42,8 @@ from exactring.job.arrays import Int64Array
 
 _FLAG_WORDS = frozenset({*"01tfyn", "true", "false", "yes", "no"})
 _MIN_IDENTIFYING_DIGIT_COUNT = 9  # in free text, fewer digits recur by chance
+_MIN_CODE_AFFIX_COUNT = 32  # two hexadecimal digits give 43
+_MAX_STRAY_SHARE = 0.01  # of the rows
 _ADJACENT_OFFSETS = np.arange(1, 6)
 _MAX_PREFIX_LENGTH = 32
 _MAX_NUMBER_DIGIT_COUNT = 18  # of an int64
@@ -63,6 +66,27 @@ def has_few_affixes(profile: KeyProfile) -> bool:
     """Return whether keys share their affixes, unlike random codes and free text."""
     key_count = len(profile.sample) // ROW_BYTES
     return len(profile.affixes) <= min(MAX_AFFIX_COUNT, max(3, key_count // 2))
+
+
+def count_shared_numbers(profile: KeyProfile) -> tuple[int, bool]:
+    """Return how many sampled keys repeat the digits of another, and whether that is usual."""
+    numbers = decode_rows(profile.sample)[:, 0]
+    count = int((numbers[1:] == numbers[:-1]).sum())
+    return count, 4 * count > len(numbers)
+
+
+def _list_chance_frames(profile: KeyProfile) -> list[int]:
+    """Return the main frame if distinct keys of it have equal digits by chance.
+
+    They do in sequential GUIDs, and if each of more branches than profile lists has its counter.
+    """
+    shapes = [item for item in profile.shapes if item.pattern in OPAQUE_PATTERNS]
+    row_count, frames = sum(item.max_row_count for item in shapes), dict(profile.layouts[1])
+    has_codes = len(shapes) > 1 and row_count > _MAX_STRAY_SHARE * profile.max_row_count
+    has_branches = not has_few_affixes(profile) and count_shared_numbers(profile)[1]
+    if not (has_branches or (has_codes and len(profile.affixes) >= _MIN_CODE_AFFIX_COUNT)):
+        return []
+    return [code for code, count in frames.items() if 2 * count > sum(frames.values())]
 
 
 def list_examples(keys: ColumnKeys, is_example: Mask) -> tuple[str, ...]:
@@ -129,7 +153,8 @@ def profile_keys(
         evidence.examples["returned"] = list_examples(keys, was_selected & is_included)
     if len(known) > 0:
         evidence.found_indices = frozenset(rows[is_known[has_digits]].tolist())
-        is_resembling = has_digits & ~is_known & is_included
+        is_compared = is_included & ~np.isin(layouts[1], _list_chance_frames(profile))
+        is_resembling = has_digits & ~is_known & is_compared
         if not has_few_affixes(profile):
             is_resembling &= described.digit_counts >= _MIN_IDENTIFYING_DIGIT_COUNT
         evidence.resembled_indices, evidence.renamed_indices = (
@@ -139,7 +164,7 @@ def profile_keys(
         evidence.examples["resembling"] = list_examples(keys, is_resembling)
         if column.stored.profile and column.compares_keys:
             evidence.containing_keys = _list_containing_keys(
-                column, keys, described, is_included, is_resembling, ~has_known_affix
+                column, keys, described, is_compared, is_resembling, ~has_known_affix
             )
     return evidence
 

@@ -88,7 +88,10 @@ def read_range(reading: ValueReading, minimum: str | None, maximum: str | None) 
             is_date and not match_pattern(column.cells, _SORTABLE_CODE).any()
         ):
             raise InputError(f"{start} ISO dates, like 2020-01-31")
-        if reading.kind == "number" and not (is_number.all() or _build_code_pattern(ends)):
+        is_text = reading.has_text_keys and all(end[:1].isalpha() for end in ends)
+        if reading.kind == "number" and not (
+            is_number.all() or is_text or build_code_pattern(ends)
+        ):
             raise InputError(f"{start} plain numbers, like 1500 or 0.25")
     return StoredExclusion(
         column=reading.name,
@@ -130,7 +133,7 @@ def match_range(item: StoredExclusion, keys: ColumnKeys, global_codes: Sequence[
         is_variant = is_folded_inside & ~is_inside
         is_misordered = is_inside & ~is_folded_inside & keys.is_present
         is_other = _match_ordered_keys(keys, [*ends.values()])
-        is_other = is_other | (is_misordered & bool(_build_code_pattern([*ends.values()])))
+        is_other = is_other | (is_misordered & bool(build_code_pattern([*ends.values()])))
         problem = f"a number or date, but {exclusion}; write both as plain numbers or ISO dates"
     problems = [(is_other & keys.is_present, problem)]
     if kind == "number" and global_codes and (is_inside & keys.is_missing).any():
@@ -232,12 +235,15 @@ def _match_ordered_keys(keys: ColumnKeys, ends: list[str]) -> Mask:
     if not match_pattern(build_text_array(ends), rf"^{AFFIX}\d").any():
         return np.zeros(len(keys.keys), np.bool_)
     is_ordered = match_pattern(keys.keys, rf"{NUMBER_PATTERN}|^\d{{4}}-\d\d-\d\d")
-    code_pattern = _build_code_pattern(ends)
+    code_pattern = build_code_pattern(ends)
     return is_ordered & ~match_pattern(keys.keys, code_pattern) if code_pattern else is_ordered
 
 
-def _build_code_pattern(ends: list[str]) -> str | None:
-    """For ends like 100A and 120A, match the keys whose order as text is that of their numbers."""
+def build_code_pattern(ends: list[str]) -> str | None:
+    """For ends like 100A and 120A, match the keys whose order as text is that of their numbers.
+
+    Return None for other ends, and for magnitudes like 100K.
+    """
     are_codes = all(re.fullmatch(r"[0-9]+[A-Z]", end) for end in ends)
     if not are_codes or len(set(map(len, ends))) > 1 or all(end[-1] in "KMB" for end in ends):
         return None

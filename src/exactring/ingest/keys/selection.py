@@ -48,7 +48,6 @@ def select_rows(
     rules: ValueRules,
     chunk: Chunk,
     is_included: Mask | None = None,
-    gathers_evidence: bool = True,
 ) -> Selection:
     """Raises CellError for a cell that does not fit, unless an exclusion selects its row.
 
@@ -63,12 +62,23 @@ def select_rows(
         for column, is_selected in zip(columns, selections[1:], strict=True):
             _refuse_cells(column, match_counts == is_selected)
     lines = {x.plan.name: x.keys for x in columns if x.plan.name in key_plan.key_names}
-    keys = [lines[name].format_lines() for name in key_plan.key_names]
-    if not is_included.all():
-        keys = [clear_texts(item, is_included) for item in keys]
-    columns = columns if gathers_evidence else []
+    keys = _format_lines([lines[name] for name in key_plan.key_names], is_included)
     evidence = {x.plan.name: _gather_evidence(x, is_included, chunk.first_index) for x in columns}
     return Selection(is_included, keys, KeyEvidence(evidence))
+
+
+def format_selection(
+    key_plan: KeyPlan, rules: ValueRules, chunk: Chunk, is_included: Mask, is_rebuild: bool
+) -> Selection:
+    """Return the result of an earlier select_rows without its evidence. It matches no key."""
+    plans = {column.name: column for column in key_plan.columns}
+    keys = [_read_column(plans[x], rules, chunk, is_rebuild)[1] for x in key_plan.key_names]
+    return Selection(is_included, _format_lines(keys, is_included), KeyEvidence())
+
+
+def _format_lines(columns: list[ColumnKeys], is_included: Mask) -> list[pa.Array]:
+    lines = [keys.format_lines() for keys in columns]
+    return lines if is_included.all() else [clear_texts(item, is_included) for item in lines]
 
 
 def match_included_rows(key_plan: KeyPlan, rules: ValueRules, chunk: Chunk) -> Mask:
@@ -87,19 +97,26 @@ def _match_indices(key_plan: KeyPlan, chunk: Chunk) -> Mask:
     )
 
 
-def _match_column(
-    plan: ColumnPlan, rules: ValueRules, chunk: Chunk, is_rebuild: bool = False
-) -> _MatchedColumn:
+def _read_column(
+    plan: ColumnPlan, rules: ValueRules, chunk: Chunk, is_rebuild: bool
+) -> tuple[Column, ColumnKeys]:
     assert isinstance(chunk.notation, PlannedNotation)
     notation = chunk.notation.get_selection_notation()
     cells = replace(chunk, notation=notation.copy_without_history()).get_column(plan.name, rules)
-    keys = read_keys(cells, plan.kind, plan.stored.type, is_rebuild=is_rebuild)
+    return cells, read_keys(cells, plan.kind, plan.stored.type, is_rebuild=is_rebuild)
+
+
+def _match_column(
+    plan: ColumnPlan, rules: ValueRules, chunk: Chunk, is_rebuild: bool = False
+) -> _MatchedColumn:
+    cells, keys = _read_column(plan, rules, chunk, is_rebuild)
+    assert isinstance(cells.notation, PlannedNotation)
     has_numeric_range = any(get_range_kind(item) == "number" for item in plan.ranges)
     if cells.cells.type == pa.float32() or (plan.kind == "text" and has_numeric_range):
         keys = replace(keys, numbers=read_numbers(cells))
     matches = match_keys(plan, keys)
     if plan.compares_keys and any(
-        name == plan.name for name, _ in notation.decisions.assumed_shapes
+        name == plan.name for name, _ in cells.notation.decisions.assumed_shapes
     ):
         with_comma = replace(cells, notation=FixedNotation(plan.kind, NumberFormat(",")))
         other = match_keys(plan, read_keys(with_comma, plan.kind, plan.stored.type))

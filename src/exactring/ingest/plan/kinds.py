@@ -6,7 +6,7 @@ leaves a doubt are the column's distinct values counted, so ordinary input is re
 
 import re
 from collections import Counter
-from collections.abc import Iterable, Mapping
+from collections.abc import Collection, Iterable, Mapping, Sequence
 
 import numpy as np
 import pyarrow as pa
@@ -32,7 +32,9 @@ def assign_kinds(plan: ReadPlan, samples: dict[str, ColumnSample]) -> ReadPlan:
     profiles = _import_profiles(plan, {name: item.profile for name, item in samples.items()})
     filled_names = {name for name in samples if profiles.get_counts(name)["all"]}
     index_names = {
-        x for x in _list_row_number_names(plan) & filled_names if samples[x].has_row_numbers
+        x
+        for x in list_row_number_names(plan.spellings) & filled_names
+        if samples[x].has_row_numbers
     }
     inferred_names = sorted((roles.inferred & filled_names) - index_names)
     features: dict[str, ColumnKind] = dict.fromkeys(roles.categorical, "text")
@@ -115,18 +117,25 @@ def report_inferences(plan: ReadPlan, warn: Warn) -> None:
             warn(
                 f"{column} {'is a row index' if counts['all'] else 'has no values'} and is ignored"
             )
-        if plan.feature_kinds.get(name) != "text":
-            continue
-        if profiles.has_codes(name) and counts["number"] == counts["all"]:
-            warn(
-                f"{column} has leading zeros or over 15 digits and is read as categories; pass "
-                "--numeric COLUMN if it holds amounts"
-            )
-        if len(spellings := list(plan.samples[name].missing_spellings)) > 1:
-            warn(
-                f"{column} has {spellings}, which are all read as missing; pass --literal-value "
-                "VALUE for one that is a category"
-            )
+        if plan.feature_kinds.get(name) == "text":
+            warn_of_categories(column, profiles, name, plan.samples[name].missing_spellings, warn)
+
+
+def warn_of_categories(
+    column: str, profiles: KindProfiles, name: str, missing_spellings: Sequence[str], warn: Warn
+) -> None:
+    """Warn if the column name, which was inferred as text, may be misread. column describes it."""
+    counts = profiles.get_counts(name)
+    if profiles.has_codes(name) and counts["number"] == counts["all"]:
+        warn(
+            f"{column} has leading zeros or over 15 digits and is read as categories; pass "
+            "--numeric COLUMN if it holds amounts"
+        )
+    if len(missing_spellings) > 1:
+        warn(
+            f"{column} has {list(missing_spellings)}, which are all read as missing; pass "
+            "--literal-value VALUE for one that is a category"
+        )
 
 
 def _import_profiles(plan: ReadPlan, exported: Mapping[str, KindProfile]) -> KindProfiles:
@@ -140,11 +149,13 @@ def _infer_key_kind(plan: ReadPlan, name: str, profiles: KindProfiles) -> Column
     """A key that only resembles a date, like 20-45-77, keeps its text."""
     kind, share = profiles.infer_kind(name), plan.samples[name].date_share
     has_dates = share == 1 if name in plan.roles.categorical else share > 0.5
-    is_code = kind == "date" and (not has_dates or profiles.is_doubtful_date(name))
+    is_code = kind == "date" and (not has_dates or profiles.is_ambiguous_date(name))
     return "text" if is_code or profiles.has_durations(name) else kind
 
 
-def _list_row_number_names(plan: ReadPlan) -> set[str]:
-    generated = list(filter(_GENERATED_NAME.fullmatch, plan.spellings))
+def list_row_number_names(
+    column_names: Collection[str], generated_name: re.Pattern[str] = _GENERATED_NAME
+) -> set[str]:
+    generated = list(filter(generated_name.fullmatch, column_names))
     is_first_only = len(generated) == 1 and not re.search("[1-9]", generated[0])
     return {*_ROW_NUMBER_NAMES, *(generated if is_first_only else ())}

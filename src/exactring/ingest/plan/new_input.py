@@ -110,11 +110,11 @@ def refuse_ambiguous_categories(
             indices = np.full(len(keys), names.index(name), np.int32)
             readings.append((keys.take(codes), find_categories(keys.fill_null(""), indices)[codes]))
         (keys, assumed), (_, other) = readings
-        is_doubtful = other != OTHER_CATEGORY
+        is_ambiguous = other != OTHER_CATEGORY
         is_open = "." in notation.decisions.number_format.ambiguous_marks
         if mark == "." and (is_open or chunk.separator == ";"):
-            is_doubtful |= convert_to_mask(pc.not_equal(keys, pc.utf8_trim(column.cells, SPACES)))
-        refuse_ambiguous_marks(column, has_shape & (other != assumed) & is_doubtful)
+            is_ambiguous |= convert_to_mask(pc.not_equal(keys, pc.utf8_trim(column.cells, SPACES)))
+        refuse_ambiguous_marks(column, has_shape & (other != assumed) & is_ambiguous)
 
 
 def _fix_text_marks(stored: StoredSchema) -> StoredSchema:

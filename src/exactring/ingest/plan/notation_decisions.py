@@ -93,7 +93,7 @@ class NotationDecider:
         reader = PlannedNotation(self._plan, notation)
         return replace(
             notation,
-            doubtful_marks=dict(self._list_doubtful_marks(evidence, reader)),
+            ambiguous_decimal_marks=dict(self._list_ambiguous_decimal_marks(evidence, reader)),
             assumed_shapes=frozenset(() if own_mark else self._list_assumed(evidence, reader)),
         )
 
@@ -157,22 +157,22 @@ class NotationDecider:
             if shape in AMBIGUOUS_PATTERNS and name in stored.feature_kinds and not is_confirmed:
                 yield name, shape
 
-    def _list_doubtful_marks(
+    def _list_ambiguous_decimal_marks(
         self, evidence: NotationEvidence, reader: PlannedNotation
     ) -> Iterator[tuple[str, str]]:
         """A writer gives all fractions of a column equal decimals, or each its shortest digits.
 
-        So values like 1.234 are doubtful beside an integer or with a currency symbol, unless a
+        So values like 1.234 are ambiguous beside an integer or with a currency symbol, unless a
         value of the same column, in any source, is unambiguous.
         """
         own_marks = self._stored.column_decimal_marks | self._column_marks
         for name in () if self._plan.dialect.decimal_mark else evidence.marked_names - {*own_marks}:
             mark, flags = reader.find_number_format(name).decimal_mark, self._number_shapes[name]
-            is_doubtful = flags & (INTEGER | CURRENCY_SYMBOL)
+            is_ambiguous = flags & (INTEGER | CURRENCY_SYMBOL)
             if mark == self._stored.decimal_mark:  # a few new rows may well be 5 and 4.125
-                is_doubtful = flags & INTEGER and flags & TRAILING_ZERO
+                is_ambiguous = flags & INTEGER and flags & TRAILING_ZERO
             has_fractions = evidence.number_shapes.get(name, 0) & AMBIGUOUS_SHAPES[mark]
-            if is_doubtful and has_fractions and not flags & UNAMBIGUOUS_MARK:
+            if is_ambiguous and has_fractions and not flags & UNAMBIGUOUS_MARK:
                 yield name, mark
 
     def _list_date_orders(self, evidence: NotationEvidence) -> Iterator[tuple[str, str]]:
@@ -203,7 +203,8 @@ def is_read_alike(old: PlannedNotation, new: PlannedNotation, cells: NotationEvi
             old.find_date_order(x) in (None, new.find_date_order(x)) for x in cells.ordered_names
         )
         and new.decisions.assumed_shapes <= old.decisions.assumed_shapes
-        and new.decisions.doubtful_marks.items() <= old.decisions.doubtful_marks.items()
+        and new.decisions.ambiguous_decimal_marks.items()
+        <= old.decisions.ambiguous_decimal_marks.items()
         # It also reads the missing values.
         and (old.decisions.decimal_mark or ".") == (new.decisions.decimal_mark or ".")
     )

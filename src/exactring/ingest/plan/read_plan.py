@@ -39,7 +39,9 @@ class SourceNotation(Struct, frozen=True, kw_only=True, omit_defaults=True):
     text_marks: dict[str, dict[str, str]] = field(default_factory=dict)  # exceptions, by shape
     # The categorical columns, each with a shape like 1.234, whose mark this input does not show.
     assumed_shapes: frozenset[tuple[str, str]] = frozenset()
-    doubtful_marks: dict[str, str] = field(default_factory=dict)  # they may group thousands
+    ambiguous_decimal_marks: dict[str, str] = field(
+        default_factory=dict
+    )  # they may group thousands
     date_orders: dict[str, str] = field(default_factory=dict)
     text_names: frozenset[str] = frozenset()  # the number columns whose evidence needs their text
 
@@ -194,10 +196,10 @@ class PlannedNotation(Notation):
         column_mark = stored.column_decimal_marks.get(name) or self._column_marks.get(name)
         return column_mark or stored.missing_value_mark or self.decisions.decimal_mark or "."
 
-    def find_doubtful_mark(
+    def find_ambiguous_decimal_mark(
         self, names: Sequence[str], texts: pa.Array, sentinels: tuple[float, ...]
     ) -> str | None:
-        marks = filter(None, map(self.decisions.doubtful_marks.get, names))
+        marks = filter(None, map(self.decisions.ambiguous_decimal_marks.get, names))
         found = (mark for mark in marks if match_pattern(texts, rf"\d[{mark}]\d{{3}}").any())
         return next(found, None) if self.compares_chunks else None
 

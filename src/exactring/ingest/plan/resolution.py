@@ -59,11 +59,11 @@ def resolve_plan(
     """
     evidence_hash = hash_value(evidence)
     code_names = (name for item in evidence if item for name in item.code_names)
-    doubtful_names = {*failed_names, *code_names}
+    unresolved_names = {*failed_names, *code_names}
     if any(item and item.has_invalid_cells for item in evidence):  # one error names all columns
-        doubtful_names |= {name for name, kind in plan.feature_kinds.items() if kind == "text"}
-    doubtful_names &= list_provisional_names(plan)
-    if evidence_hash == plan.evidence_hash and not doubtful_names:
+        unresolved_names |= {name for name, kind in plan.feature_kinds.items() if kind == "text"}
+    unresolved_names &= list_provisional_names(plan)
+    if evidence_hash == plan.evidence_hash and not unresolved_names:
         return plan
     select_rows = select_rows if plan.has_exclusions else None
     absent = [(plan, index, select_rows) for index, item in enumerate(evidence) if item is None]
@@ -73,10 +73,12 @@ def resolve_plan(
     revised = _resample_columns(revised, complete, select_rows, runner.engine)
     result = _apply_evidence(plan, revised, complete, select_rows, runner.engine)
     # A cell that failed in a wrong notation, or in a wrongly included row, contradicts no kind.
-    if doubtful_names and _has_same_readings(plan, result):
+    if unresolved_names and _has_same_readings(plan, result):
         is_refused = any(item.has_invalid_cells for item in complete)
         with skip_unreadable_lines() if is_refused else contextlib.nullcontext():
-            surveyed = survey_columns(revised, doubtful_names, select_rows, runner, spill_directory)
+            surveyed = survey_columns(
+                revised, unresolved_names, select_rows, runner, spill_directory
+            )
             revised = assign_kinds(revised, revised.samples | surveyed)
         result = _apply_evidence(plan, revised, complete, select_rows, runner.engine)
     return replace(

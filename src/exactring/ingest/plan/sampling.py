@@ -27,7 +27,7 @@ _MIN_ROW_NUMBER_COUNT = 16
 _SKIPPING_FACTOR = 16  # the first included row may be far from the start
 
 
-class _FirstValues:
+class FirstValues:
     def __init__(self) -> None:
         self.texts: set[str] = set()  # if the first rows have none: the column's first value
         self.missing_spellings: set[str] = set()
@@ -55,7 +55,7 @@ def sample_columns(
     """Sample the first included rows. Without select_rows, excluded rows are among them."""
     roles, rules = plan.roles, get_text_rules(plan.rules)
     names = sorted(roles.inferred | roles.numeric | roles.keys | roles.compared)
-    values, row_count, has_rows = {name: _FirstValues() for name in names}, 0, False
+    values, row_count, has_rows = {name: FirstValues() for name in names}, 0, False
     for chunk in iterate_included_rows(plan, names, select_rows):
         head = chunk.take_rows(np.arange(min(chunk.row_count, INFERENCE_ROW_COUNT - row_count)))
         row_count, has_rows = row_count + head.row_count, True

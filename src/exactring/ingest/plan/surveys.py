@@ -1,4 +1,4 @@
-"""Classifying all distinct values of the columns whose provisional kind a scan has put in doubt."""
+"""Classifying all distinct values of the columns whose kind is uncertain after a scan."""
 
 from collections.abc import Collection
 from pathlib import Path

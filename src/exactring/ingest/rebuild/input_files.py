@@ -6,6 +6,7 @@ from collections.abc import Sequence
 from exactring.datasets.stored_lineage import TableSnapshot
 from exactring.errors import InputError
 from exactring.ingest.sources import listing
+from exactring.ingest.sources.snapshots import delta_log
 from exactring.ingest.sources.snapshots.values import SnapshotChoice
 from exactring.ingest.sources.source import Source
 from exactring.object_store import parse_path
@@ -48,6 +49,17 @@ def list_input_files(
         files |= {item.name: item for item in sources}
     named = set(map(str, paths))
     return [(item, name in named or listing.is_table_file(item)) for name, item in files.items()]
+
+
+def find_original_names(
+    files: Sequence[tuple[Source, bool]], recorded: Sequence[TableSnapshot]
+) -> dict[str, str]:
+    """Return the recorded names of the files that a later Delta version has rewritten."""
+    snapshot = next((x.snapshot_file.snapshot for x, _ in files if x.snapshot_file), None)
+    if snapshot is None or [snapshot.format, *(x.format for x in recorded)] != ["delta", "delta"]:
+        return {}
+    versions = map(listing.parse_snapshot_id, (recorded[0].snapshot_id, snapshot.snapshot_id))
+    return delta_log.find_original_names(parse_path(snapshot.location), *versions)
 
 
 def describe_snapshots(snapshots: Sequence[TableSnapshot]) -> str:

@@ -3,9 +3,11 @@
 import dataclasses
 import itertools
 from collections import defaultdict
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import NamedTuple
+
+import msgspec
 
 from exactring.datasets.stored_lineage import LINEAGE_NAME, SourceRecord, redact_source
 from exactring.engines.engine import Engine
@@ -37,15 +39,22 @@ class SourceMatcher:
         files: Sequence[tuple[Source, bool]],
         is_editable: bool,
         engine: Engine,
+        original_names: Mapping[str, str],
     ) -> None:
-        """files is of list_input_files. With is_editable, another hash may stand for a record."""
+        """files is of list_input_files. With is_editable, another hash may stand for a record.
+
+        original_names is of find_original_names.
+        """
         byte_counts = {record.byte_count for record in records}
         tables = {item.name for item, is_table in files if is_table}
         self._records = records
         self._files = [
             item for item, is_table in files if is_table or get_file_size(item) in byte_counts
         ]
-        self._actual = list(engine.map_tasks(_describe_file, zip(self._files)))
+        self._actual = [
+            _rename_record(item, original_names)
+            for item in engine.map_tasks(_describe_file, zip(self._files))
+        ]
         expected_hashes = {record.sha256 for record in records}
         self._substitutes = [
             index
@@ -193,6 +202,11 @@ def guess_pairing(
 def _describe_file(source: Source) -> SourceRecord:
     with SourceHasher([source], 1) as hasher:
         return redact_source(hasher.list_records()[0])
+
+
+def _rename_record(record: SourceRecord, names: Mapping[str, str]) -> SourceRecord:
+    directory, separator, name = record.name.rpartition("/")
+    return msgspec.structs.replace(record, name=directory + separator + names.get(name, name))
 
 
 def _count_common_parts(left: str, right: str) -> int:

@@ -11,7 +11,12 @@ from exactring.ingest.fit.labels import LabelValues
 from exactring.ingest.fit.vocabularies.stored import StoredVocabularies
 from exactring.ingest.fit.weight_rounding import WeightRounding
 from exactring.ingest.keys.plan import KeyPlan
-from exactring.ingest.keys.selection import Selection, match_included_rows, select_rows
+from exactring.ingest.keys.selection import (
+    Selection,
+    format_selection,
+    match_included_rows,
+    select_rows,
+)
 from exactring.ingest.plan.new_input import refuse_ambiguous_categories
 from exactring.ingest.plan.read_plan import ReadPlan
 from exactring.ingest.rebuild.record_indices import (
@@ -61,14 +66,22 @@ class ScanPlan:
         return match_included_rows(self.key_plan, self.read_plan.rules, chunk)
 
     def select_records(
-        self, chunk: Chunk, refuses_cells: bool = True, gathers_evidence: bool = True
+        self, chunk: Chunk, refuses_cells: bool = True
     ) -> tuple[IncludedRecords, Selection]:
         """The selection has a row for each record, also for those that a rebuild's input lacks."""
         is_given = self.locator is not None or not refuses_cells
         is_included = self.match_included_rows(chunk) if is_given else None
-        selection = select_rows(
-            self.key_plan, self.read_plan.rules, chunk, is_included, gathers_evidence
-        )
+        selection = select_rows(self.key_plan, self.read_plan.rules, chunk, is_included)
+        return self._locate_records(chunk, selection)
+
+    def restore_records(self, chunk: Chunk, is_included: Mask) -> tuple[IncludedRecords, Selection]:
+        """Repeat select_records without its evidence. is_included is by row of chunk."""
+        plans, is_rebuild = (self.key_plan, self.read_plan.rules), self.locator is not None
+        return self._locate_records(chunk, format_selection(*plans, chunk, is_included, is_rebuild))
+
+    def _locate_records(
+        self, chunk: Chunk, selection: Selection
+    ) -> tuple[IncludedRecords, Selection]:
         if self.locator is not None:
             records = self.locator.locate_records(chunk)
             return records, restore_selection(selection, records)

@@ -4,6 +4,7 @@ The plans may still be wrong. So a scan returns the problems of its rows instead
 """
 
 import dataclasses
+import zlib
 from collections.abc import Callable, Generator
 from contextlib import ExitStack, closing
 from pathlib import Path
@@ -65,6 +66,7 @@ class ScanResult(msgspec.Struct, kw_only=True):
     warnings: list[str] = []
     record_count: int = 0
     included_count: int = 0
+    excluded_bits: bytes = b""  # numpy.packbits of the excluded records, compressed with zlib
     searched_count: int = 0  # of the rows from the first problem on
     seen_labels: set[str] = set()
     target_evidence: TargetEvidence
@@ -79,6 +81,7 @@ class ScannedRows(NamedTuple):
 
     split_indices: range
     cache_name: str
+    excluded_bits: bytes  # as in ScanResult
 
 
 class Scan(NamedTuple):
@@ -87,7 +90,7 @@ class Scan(NamedTuple):
     path: Path  # of the task's file
 
     def locate_rows(self) -> ScannedRows:
-        return ScannedRows(self.split_indices, self.path.name)
+        return ScannedRows(self.split_indices, self.path.name, self.result.excluded_bits)
 
 
 class _ChunkResult(NamedTuple):
@@ -124,9 +127,15 @@ def map_parsed_rows(
 ) -> Generator[Result, None, None]:
     """Apply function to the chunks of scan in order, from its cache if this machine has that."""
     path, parser = plan.scratch_directory / scan.cache_name, RowParser(plan)
+    is_excluded = np.unpackbits(np.frombuffer(zlib.decompress(scan.excluded_bits), np.uint8))
+    first_index = plan.read_plan.splits[scan.split_indices.start].first_index
 
     def parse_chunk(chunk: Chunk) -> Result:
-        return function(parser.parse_rows(*plan.select_records(chunk, gathers_evidence=False)))
+        is_included = is_excluded[chunk.first_index - first_index :][: chunk.row_count] == 0
+        # A rebuild's bits are by record and not by row. The commit refuses a changed row count.
+        if plan.locator is not None or len(is_included) < chunk.row_count:
+            is_included = plan.match_included_rows(chunk)
+        return function(parser.parse_rows(*plan.restore_records(chunk, is_included)))
 
     with ExitStack() as stack:
         try:
@@ -151,6 +160,7 @@ class _Scanner:
         self._plan, self._writer, self._cache_rows = plan, writer, cache_rows
         self._rules, self._parser = plan.read_plan.rules, RowParser(plan)
         self._counter, rounding = CountWriter(writer), self._parser.weight_rounding
+        self._masks = [np.empty(0, np.bool_)]  # of the included records
         self.result = ScanResult(
             seen_labels=self._parser.seen_labels,
             target_evidence=self._parser.targets.evidence,
@@ -188,11 +198,13 @@ class _Scanner:
     def finish_result(self) -> ScanResult:
         self.result.problems = merge_problems(self.result.problems)
         self.result.written_key_count = self._counter.finish_counts()
+        self.result.excluded_bits = zlib.compress(np.packbits(~np.concatenate(self._masks)).data, 1)
         return self.result
 
     def _add_counts(self, item: _ChunkResult) -> None:
         result, is_included = self.result, item.selection.is_included
         result.problems += item.problems
+        self._masks.append(is_included)
         result.record_count += len(is_included)
         result.included_count += int(np.count_nonzero(is_included))
         result.searched_count += len(is_included) if result.problems else 0

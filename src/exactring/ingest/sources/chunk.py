@@ -1,5 +1,6 @@
 """Consecutive raw rows, with what is needed to interpret their cells and to locate them."""
 
+import functools
 import math
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field, replace
@@ -131,12 +132,18 @@ class Chunk:
     def row_count(self) -> int:
         return int(self.table.num_rows) if self.rows is None else len(self.rows)
 
+    @functools.cached_property
+    def _row_mask(self) -> Mask:
+        mask = np.zeros(self.table.num_rows, np.bool_)
+        mask[self.rows] = True
+        return mask
+
     def get_column(self, name: str, rules: ValueRules) -> Column:
         return self.stack_columns([name], rules)
 
     def stack_columns(self, names: Sequence[str], rules: ValueRules) -> Column:
         """Join columns of one type end to end. Only the first one's rows can be described."""
-        name, row_count = names[0], self.table.num_rows
+        name = names[0]
         parts = [part for item in names for part in self.table[item].chunks if len(part) > 0]
         if pa.types.is_dictionary(parts[0].type):
             parts = [simplify_cells(part) for part in parts]
@@ -148,9 +155,7 @@ class Chunk:
         )
         if (rows := self.rows) is None:
             return column
-        mask = np.zeros(row_count, np.bool_)
-        mask[rows] = True
-        bits = pa.py_buffer(np.packbits(np.tile(mask, len(names)), bitorder="little"))
+        bits = pa.py_buffer(np.packbits(np.tile(self._row_mask, len(names)), bitorder="little"))
         # Unlike take, filter copies runs of rows.
         cells = cells.filter(pa.Array.from_buffers(pa.bool_(), len(cells), [None, bits]))
         return replace(

@@ -145,6 +145,10 @@ def _build_table_source(item: object, number: int) -> Source:
     )
 
 
+def _has_unsupported_format(path: Path) -> bool:
+    return path.suffix.lower() in _UNSUPPORTED_SUFFIXES and not find_named_format(path.name)
+
+
 def _list_files(path: Path, warn: Warn, accepts_any_file: bool = False) -> list[Source]:
     listings: dict[Path, list[Path]] = {}
     if is_directory := path.is_dir():
@@ -152,7 +156,7 @@ def _list_files(path: Path, warn: Warn, accepts_any_file: bool = False) -> list[
         root, files = path, list(_walk_directory(path, (), listings))
     elif path.exists() and not path.is_file():
         raise InputError(f"{path} is not a regular file, and inputs are read more than once")
-    elif path.suffix.lower() in _UNSUPPORTED_SUFFIXES and not accepts_any_file:
+    elif _has_unsupported_format(path) and not accepts_any_file:
         raise InputError(f"{path} has an unsupported format; save it as Parquet or CSV")
     else:
         root, files = path.parent, [path.pin_version() if isinstance(path, S3Path) else path]

@@ -127,7 +127,7 @@ class Notation:
         notation.currencies, notation.compares_chunks = {}, False
         return notation
 
-    def find_doubtful_mark(
+    def find_ambiguous_decimal_mark(
         self, names: Sequence[str], texts: pa.Array, sentinels: tuple[float, ...]
     ) -> str | None:
         """Return the decimal mark, if it more likely groups thousands in one of these columns.

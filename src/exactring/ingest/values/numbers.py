@@ -85,7 +85,7 @@ def _check_grouping(column: Column) -> bool:
     if column.notation.parse_rules.matches_respelled_missing_values:
         sentinels = _find_sentinels(column)
     names = column.stacked_names or [column.name]
-    mark = column.notation.find_doubtful_mark(names, column.cells, sentinels)
+    mark = column.notation.find_ambiguous_decimal_mark(names, column.cells, sentinels)
     if mark and len(names) == 1:
         is_invalid = match_pattern(column.cells, rf"\d[{mark}]\d{{3}}")
         column.refuse_rows(

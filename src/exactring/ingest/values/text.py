@@ -150,6 +150,10 @@ def _build_value_set(values: tuple[str, ...], text_type: pa.DataType) -> pa.Arra
 
 
 def _remove_missing(texts: pa.Array, missing_values: tuple[str, ...]) -> pa.Array:
+    if texts.type == pa.large_string() and len(texts) > _MAX_FEW_TEXT_COUNT:
+        max_size = max(len(value.encode()) for value in ("", *missing_values))
+        if np.diff(get_text_buffers(texts)[0]).min() > max_size:  # as in most identifiers
+            return texts
     is_missing = pc.is_in(texts, _build_value_set(missing_values, texts.type))
     return pc.if_else(is_missing, None, texts) if is_missing.true_count else texts
 
@@ -207,20 +211,20 @@ def _encode_dictionary(cells: pa.Array) -> tuple[pa.Array, Int32Array]:
 @compile_kernel(
     "void(Array(int64, 1, 'C', readonly=True), Array(uint8, 1, 'C', readonly=True), boolean[::1])"
 )
-def _match_doubtful_texts(offsets: Int64Array, content: Bytes, is_doubtful: Mask) -> None:
+def _match_candidate_texts(offsets: Int64Array, content: Bytes, is_candidate: Mask) -> None:
     """Clear the texts of printable ASCII that have no outer space, and fail _NEEDS_REWRITING."""
-    for row in range(len(is_doubtful)):
+    for row in range(len(is_candidate)):
         start, stop = offsets[row], offsets[row + 1]
-        is_doubtful[row] = False
+        is_candidate[row] = False
         if start == stop:
             continue
         letter = np.int64(content[start]) | _SPACE
         if (letter >= _LOWER_A) & (letter <= _LOWER_Z):
             may_be_flag = (stop - start <= 5) & ((letter == _LOWER_F) | (letter == _LOWER_T))
-            is_doubtful[row] = may_be_flag | (content[stop - 1] == _SPACE)
+            is_candidate[row] = may_be_flag | (content[stop - 1] == _SPACE)
             continue
         for offset in range(start, stop):
-            is_doubtful[row] |= (content[offset] < _ZERO) | (content[offset] > _NINE)
+            is_candidate[row] |= (content[offset] < _ZERO) | (content[offset] > _NINE)
 
 
 def _rewrite_texts(texts: pa.Array, canonicalize: Callable[[str], str]) -> pa.Array:
@@ -312,11 +316,13 @@ def _convert_to_texts(values: pa.Array, rules: ValueRules) -> pa.Array:
     used = content[offsets[0] : offsets[-1]]
     if used.min(initial=_SPACE) < _SPACE or used.max(initial=0) > _TILDE:
         return _rewrite_texts(texts, canonicalize)
-    _match_doubtful_texts(offsets, content, is_doubtful := np.empty(len(texts), np.bool_))
-    if not is_doubtful.any():
+    _match_candidate_texts(offsets, content, is_candidate := np.empty(len(texts), np.bool_))
+    if not is_candidate.any():
         return texts
-    rewritten = _rewrite_texts(doubtful := texts.filter(is_doubtful), canonicalize)
-    return texts if rewritten == doubtful else pc.replace_with_mask(texts, is_doubtful, rewritten)
+    rewritten = _rewrite_texts(candidates := texts.filter(is_candidate), canonicalize)
+    return (
+        texts if rewritten == candidates else pc.replace_with_mask(texts, is_candidate, rewritten)
+    )
 
 
 def has_date_type(cells: pa.Array) -> bool:

@@ -60,7 +60,7 @@ def describe_dropout(job: Job) -> Dropout:
 
 def compute_max_exponent(job: Job, layout: Layout) -> int:
     """Return the largest exponent of a delta that is not an overflow."""
-    if not get_numerics(job.numerics_version).objective.normalizes_weights:
+    if not get_numerics(job.numerics_version).model.normalizes_weights:
         return _UNWEIGHTED_MAX_EXPONENT
     # The sums of the level tables are the largest, and must fit 63 bits; see checks/bounds.py.
     weights = layout.tensors[0]

@@ -26,6 +26,7 @@ from exactring.numerics.model import formats
 from exactring.numerics.model.compute_weights import ComputeWeights
 from exactring.numerics.model.gradients.keep_probability import compute_thresholds
 from exactring.numerics.model.level_tables import LevelTables, allocate_level_tables
+from exactring.numerics.objectives.registry import get_objective_index
 
 _BLOCK_BYTES = 1 << 19  # a row block's inputs stay in L2 while the weights stream past
 _MAX_BLOCK_ROWS = 256
@@ -60,6 +61,7 @@ class Network(NamedTuple):
     output_product_shift: Integer
     target_count: Integer
     target_byte_count: Integer
+    objective_index: Integer
     weight_shift: Integer
     max_exponent: Integer
     thresholds: Int64s1D  # of backward sampling, by target; 0 keeps every error
@@ -109,6 +111,7 @@ def describe_network(
         output_product_shift=formats.compute_output_product_shift(layout),
         target_count=layout.target_count,
         target_byte_count=layout.target_byte_count,
+        objective_index=get_objective_index(job),
         weight_shift=compute_weight_shift(job),
         max_exponent=formats.compute_max_exponent(job, layout),
         thresholds=compute_thresholds(job) * bool(job.optimizer.backward_sampling),

@@ -30,12 +30,9 @@ from exactring.kernels.jit import helper_kernel, inline_kernel
 from exactring.numerics.model.formats import LOGIT_FRACTION, LOGIT_LIMIT, SAMPLE_WEIGHT_FRACTION
 from exactring.numerics.model.network import Network
 from exactring.numerics.model.statistics import CLIPPED_LOGITS_INDEX, LOSS_INDEX, TRACE_DIGEST
-from exactring.numerics.objectives.cross_entropy import compute_derivative, compute_loss
+from exactring.numerics.objectives.registry import compute_derivative, compute_loss
 
 MAX_PRODUCT_COUNT = 256  # of an activation and an int16, whose sum fits int32
-
-_compute_loss = inline_kernel(compute_loss)
-_compute_derivative = inline_kernel(compute_derivative)
 
 
 def view_target_bytes(batch: Batch) -> Batch:
@@ -109,10 +106,12 @@ def clip_logit(logit: int) -> int:
 
 
 @inline_kernel
-def compute_error(logit: int, target: int, sample_weight: int, weight_shift: int) -> int:
+def compute_error(
+    objective_index: int, logit: int, target: int, sample_weight: int, weight_shift: int
+) -> int:
     """Return the weighted error of a clipped logit, for a target that is not masked."""
     shift = TARGET_FRACTION - ERROR_FRACTION + SAMPLE_WEIGHT_FRACTION + weight_shift
-    return _round_shift(_compute_derivative(logit, target) * sample_weight, shift)
+    return _round_shift(compute_derivative(objective_index, logit, target) * sample_weight, shift)
 
 
 @helper_kernel
@@ -129,7 +128,7 @@ def compute_errors(
 
     Add the losses and the count of clipped logits to statistics.
     """
-    loss_sum = 0
+    loss_sum, objective_index = 0, network.objective_index
     for row in range(len(logits) // network.target_count):
         row_loss, weight = 0, sample_weights[row]
         for index in range(network.target_count):
@@ -140,9 +139,11 @@ def compute_errors(
             logit = clip_logit(unclipped)
             if logit != unclipped:
                 statistics[CLIPPED_LOGITS_INDEX] += 1
-            loss = _round_shift(_compute_loss(logit, target), TARGET_FRACTION)
+            loss = _round_shift(compute_loss(objective_index, logit, target), TARGET_FRACTION)
             row_loss += _round_shift(loss * weight, SAMPLE_WEIGHT_FRACTION)
-            errors[row, index] = compute_error(logit, target, weight, network.weight_shift)
+            errors[row, index] = compute_error(
+                objective_index, logit, target, weight, network.weight_shift
+            )
         traces[row, TRACE_DIGEST] = row_loss
         loss_sum += row_loss
     statistics[LOSS_INDEX] += loss_sum

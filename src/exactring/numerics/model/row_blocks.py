@@ -11,6 +11,7 @@ from exactring.kernels.ir.memory import fetch_and_add
 from exactring.kernels.jit import compile_kernel
 from exactring.kernels.parallel import parallel_kernel
 from exactring.kernels.signatures import (
+    BATCH_TYPES,
     Bytes3D,
     Bytes4D,
     Int32s2D,
@@ -19,7 +20,6 @@ from exactring.kernels.signatures import (
     Int64s2D,
     Int64s3D,
     Integer,
-    describe_input,
     describe_tuple,
 )
 from exactring.numerics.model.checks.block_checksums import sum_samples
@@ -151,10 +151,7 @@ def _run_thread(
         types.int64,
         NETWORK_TYPE,
         *map(describe_tuple, (Workspaces, PackedOperands, EmbeddingDeltas, LayerRun)),
-        describe_input(types.int8, 2),
-        describe_input(types.int32, 2),
-        describe_input(types.uint8, 2),
-        describe_input(types.int32, 1),
+        *BATCH_TYPES,
     )
 )
 def run_blocks(

@@ -158,7 +158,7 @@ def _get_headroom_bits(job: Job, tensor: Tensor) -> int:
     is_output = tensor.layer_index == len(job.model.hidden_sizes)
     if tensor.kind == "embedding" or not (job.data.has_weights or job.optimizer.forward_sampling):
         return 0
-    if is_output or not get_numerics(job.numerics_version).objective.normalizes_weights:
+    if is_output or not get_numerics(job.numerics_version).model.normalizes_weights:
         return 6 if is_output else 3
     # The mean weight is below 2, so only a small batch needs range. A large one needs resolution.
     return max(0, min(17 - (job.global_batch_size - 1).bit_length(), 6))

@@ -11,7 +11,7 @@ from exactring.job.pilot import build_pilot_job
 from exactring.job.spec import Job
 from exactring.kernels.jit import compile_kernel
 from exactring.kernels.random import Stream, derive_key, draw_bits
-from exactring.numerics.objectives.cross_entropy import compute_prior_logit
+from exactring.numerics.objectives.registry import get_objective
 from exactring.numerics.optimizers.monotonic import constrain_initial_weights
 from exactring.numerics.optimizers.quantization import get_master_limit, to_compute_bytes
 
@@ -38,7 +38,8 @@ def initialize_master(job: Job, layout: Layout, chunk_index: int) -> Int32Array:
         counts = job.get_training_counts()
         classes = [(item.positive_count, item.record_count) for item in counts.targets or ()]
         classes = classes or [(counts.positive_count, job.get_epoch_size())]
-        master[:] = np.clip([compute_prior_logit(*item) for item in classes], -limit, limit)
+        logits = [get_objective(job).compute_prior_logit(*item) for item in classes]
+        master[:] = np.clip(logits, -limit, limit)
     if tensor.ignored_input_count:
         master[:, layout.is_input_ignored[chunk.slices[1]]] = 0
     if job.model.monotonic and tensor.kind == "weight":

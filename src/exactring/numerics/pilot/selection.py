@@ -25,7 +25,13 @@ from exactring.job.spec import Job
 from exactring.kernels.jit import compile_kernel, helper_kernel
 from exactring.kernels.parallel import parallel_kernel
 from exactring.kernels.random import Stream, derive_signed_key
-from exactring.kernels.signatures import Int32s1D, Int64s2D, Integer, describe_input, describe_tuple
+from exactring.kernels.signatures import (
+    BATCH_TYPES,
+    Int32s1D,
+    Int64s2D,
+    Integer,
+    describe_tuple,
+)
 from exactring.kernels.task_queue import NO_THREAD_STATE
 from exactring.kernels.threads import ThreadPool
 from exactring.numerics.checksummed_arrays import ChecksummedArrays
@@ -168,7 +174,9 @@ def _choose_rows(
             target = get_target(labels, row, index)
             if target != MASKED_TARGET:
                 logit = clip_logit(logits[(row - start) * target_count + index])
-                error = compute_error(logit, target, int(weight), weight_shift)
+                error = compute_error(
+                    network.objective_index, logit, target, int(weight), weight_shift
+                )
                 shift = find_keep_shift(max(abs(error), 1), network.thresholds[index], shift)
                 has_target = True
         is_chosen = has_target & is_kept(np.uint64(run.key), run.first_position + row, shift)
@@ -207,10 +215,7 @@ def _run_task(
         types.int64,
         NETWORK_TYPE,
         describe_tuple(_SelectionRun),
-        describe_input(types.int8, 2),
-        describe_input(types.int32, 2),
-        describe_input(types.uint8, 2),
-        describe_input(types.int32, 1),
+        *BATCH_TYPES,
     )
 )
 def _score_records(

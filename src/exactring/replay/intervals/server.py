@@ -23,12 +23,11 @@ from exactring.cluster.coordinator.http_api import (
 )
 from exactring.cluster.coordinator.liveness import monitor_liveness
 from exactring.cluster.coordinator.server import (
-    SHUTDOWN_TIMEOUT_S,
     collect_stop_signals,
     open_coordinator,
+    start_site,
 )
 from exactring.cluster.coordinator.storage import EventLog
-from exactring.cluster.network.credentials import load_http_server_context
 from exactring.cluster.protocol import MAX_MESSAGE_BYTES, PROTOCOL_VERSION, WORKER_PATH
 from exactring.cluster.settings import CoordinatorSettings
 from exactring.cluster.status import Status
@@ -47,7 +46,6 @@ from exactring.storage.directories.history import HistoryStore
 from exactring.storage.ledger.entry import encode_entries
 from exactring.system.decoding import DECODE_ERRORS
 from exactring.system.version import find_version_problem
-from exactring.transport.sockets import LISTEN_BACKLOG
 
 TICK_INTERVAL_S = 0.02
 SPEED_WINDOW_S = 20.0
@@ -89,15 +87,8 @@ class _Server:
 
     async def serve_requests(self, listener: socket.socket) -> Status:
         stop_signals = collect_stop_signals()
-        credentials = self._settings.credentials
-        tls = load_http_server_context(credentials) if credentials else None
-        runner = web.AppRunner(
-            self._build_application(), access_log=None, shutdown_timeout=SHUTDOWN_TIMEOUT_S
-        )
         async with AsyncExitStack() as stack:
-            await runner.setup()
-            stack.push_async_callback(runner.cleanup)
-            await web.SockSite(runner, listener, ssl_context=tls, backlog=LISTEN_BACKLOG).start()
+            await start_site(stack, self._build_application(), self._settings, listener)
             stack.enter_context(monitor_liveness(self._settings, listener))
             return await self._wait_for_end(stop_signals)
 

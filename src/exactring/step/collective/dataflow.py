@@ -18,6 +18,7 @@ from exactring.transport.wait_timer import WaitTimer
 MAX_THREAD_COUNT = 3
 
 _ReadyTasks = tuple[list[int], list[dict[Hashable, Any]]]  # their indices, and their inputs' values
+_TaskHeap = list[tuple[tuple[int, ...], int]]  # priority and index
 
 
 class Decoded(NamedTuple):
@@ -32,6 +33,7 @@ class TaskGroup(NamedTuple):
     run: Callable[[list[int]], None]  # gets their indices
     sizes: dict[int, int]  # by task index
     max_size: int  # of a call with more than one task
+    is_long: bool  # a call takes milliseconds, without the GIL
 
 
 class Task(NamedTuple):
@@ -128,13 +130,22 @@ class Dataflow:
         self._received: set[Hashable] = set()
         self._values: dict[int, dict[Hashable, Any]] = {}
         self._missing_counts: list[int] = []
-        self._ready: list[tuple[tuple[int, ...], int]] = []
+        self._ready: _TaskHeap = []
+        self._helper_ready = self._ready  # unless offload_long_tasks has separated them
         self._unfinished_count = self._helper_count = 0
         self._is_caller_waiting = False
 
     def share_sockets(self, io_thread: IoThread | None) -> None:
         """Serve the sockets of io_thread between tasks, if the caller is the only task thread."""
         self._io_thread = io_thread if self._thread_count == 1 else None
+
+    def offload_long_tasks(self) -> None:
+        """Run the long task groups on one helper, so that no frame waits behind them.
+
+        A helper for any task would contend for the GIL at every frame (journal/hop-latency.md).
+        """
+        assert self._thread_count == 1 and self._io_thread is None
+        self._helper_ready, self._max_helper_count = [], 1
 
     def run(self, step: int, graph: Graph, caller_tasks: Sequence[Callable[[], None]] = ()) -> None:
         """Run graph. caller_tasks run in order on this thread, whenever few tasks are ready."""
@@ -264,11 +275,13 @@ class Dataflow:
             self._schedule(index)
 
     def _schedule(self, index: int) -> None:
-        heapq.heappush(self._ready, (self._graph.tasks[index].priority, index))
-        if self._is_caller_waiting:
+        group = self._graph.groups.get(index)
+        ready = self._helper_ready if group and group.is_long else self._ready
+        heapq.heappush(ready, (self._graph.tasks[index].priority, index))
+        if ready is self._ready and self._is_caller_waiting:
             self._is_caller_waiting = False
             self._changed.notify_all()
-        else:
+        elif ready is self._helper_ready:
             self._start_helper()
 
     def _start_helper(self) -> None:
@@ -276,23 +289,24 @@ class Dataflow:
             self._helper_count += 1
             self._pool.start_task(self._run_helper)
 
-    def _pop_task(self) -> _ReadyTasks:
-        indices = [heapq.heappop(self._ready)[1]]
-        if self._ready and (group := self._graph.groups.get(indices[0])):
+    def _pop_task(self, ready: _TaskHeap) -> _ReadyTasks:
+        indices = [heapq.heappop(ready)[1]]
+        if ready and (group := self._graph.groups.get(indices[0])):
             size, others = group.sizes[indices[0]], []
-            for entry in sorted(self._ready):
+            for entry in sorted(ready):
                 size += group.sizes.get(entry[1], 0)
                 if entry[1] in group.sizes and size <= group.max_size:
                     indices.append(entry[1])
                 else:
                     others.append(entry)
-            self._ready = others  # a sorted list is a heap
+            ready[:] = others  # a sorted list is a heap
         return indices, [self._values.pop(index, {}) for index in indices]
 
     def _take_task(self, minimum_ready_count: int) -> _ReadyTasks | None:
         with self._changed:
             self.raise_error()
-            return self._pop_task() if len(self._ready) >= minimum_ready_count else None
+            is_due = len(self._ready) >= minimum_ready_count
+            return self._pop_task(self._ready) if is_due else None
 
     def _run_tasks(self) -> None:
         if self._io_thread is None:
@@ -315,7 +329,7 @@ class Dataflow:
             while self._unfinished_count:
                 self.raise_error()
                 if self._ready:
-                    return self._pop_task()
+                    return self._pop_task(self._ready)
                 self._is_caller_waiting = True
                 self.waits.start_wait()
                 self._changed.wait()
@@ -349,12 +363,12 @@ class Dataflow:
         """Run tasks until none is ready, then give the thread back to the backward pass."""
         while True:
             with self._changed:
-                if not self._ready or self._error is not None:
+                if not self._helper_ready or self._error is not None:
                     self._helper_count -= 1
                     if self._error is not None:
                         self._changed.notify_all()
                     return
-                task = self._pop_task()
+                task = self._pop_task(self._helper_ready)
             try:
                 self._run_task(*task)
             except BaseException as error:

@@ -23,7 +23,7 @@ class RingMember(NamedTuple):
 class RingPlan(NamedTuple):
     run_key: str  # run id and job revision
     generation: int
-    members: tuple[RingMember, ...]  # indexed by rank, sorted by machine
+    members: tuple[RingMember, ...]  # indexed by rank; a machine's ranks are consecutive
     holders: "Int32Array"  # (chunks, replicas): distinct ranks, the owner first
     collective: Collective
     link_timeout_s: float

@@ -20,6 +20,7 @@ from exactring.step.dense.waves import assign_waves
 from exactring.step.factors.flow import FACTORS_READY, FactorFlow, create_group_flow
 from exactring.step.factors.replicas import create_replica_flow
 from exactring.step.factors.tiling import choose_factor_replicated_chunks, describe_cluster
+from exactring.step.pairs import count_backward_rows
 from exactring.system import failpoints
 from exactring.transport.errors import MalformedFrame
 from exactring.transport.frames import FrameKey, Kind
@@ -32,6 +33,8 @@ _DIFFERENCES_PER_SUM = 8  # in packed bytes, at least
 _BATCH_VALUES_PER_THREAD = 4 * CHUNK_VALUE_COUNT
 # Most frames have fewer chunks than a worker has threads, so ready batches share one kernel call.
 _MERGED_VALUES_PER_THREAD = 2 * CHUNK_VALUE_COUNT
+# From so many rows on, a chunk's product takes five times as long as packing and adding its sums.
+MIN_EARLY_SUM_ROW_COUNT = 2048
 _PRIORITY = 2  # after the sparse tasks, whose path starts last
 _GATHER_ACTIONS = Action.GATHER | Action.ADD_DIFFERENCES
 _FAILPOINTS = {
@@ -42,7 +45,7 @@ _FAILPOINTS = {
 
 
 class _Part(NamedTuple):
-    """The name of a packed chunk. peer is its sender, or NO_PEER if this worker packs it."""
+    """The name of a packed chunk. peer is its sender, or NO_PEER if this worker is to send it."""
 
     kind: Kind
     chunk: int
@@ -60,6 +63,7 @@ class _TaskKey(NamedTuple):
     computes_tiles: bool
     inputs: tuple[Hashable, ...]
     priority: tuple[int, ...]
+    is_early: bool = False  # it packs this worker's own sums for a later task, which adds others
 
 
 class _ChunkWork(NamedTuple):
@@ -99,14 +103,18 @@ class DenseFlow:
         )
         self.has_factors = any(self._is_tile) or bool(self._replicates_factors.any())
         cluster = describe_cluster(context.plan)
+        self._worker_count = cluster.worker_count
+        self._backward_row_count = count_backward_rows(context.trainer.job)
         batch_size = cluster.thread_count * _BATCH_VALUES_PER_THREAD
         self._max_frame_size = max(_MAX_FRAME_VALUE_COUNT, batch_size)
         self._waves, self.stop_units = assign_waves(context.trainer.job, layout, cluster, tiling)
+        has_idle_threads = context.plan.has_many_links and context.has_spare_core
+        self.offloads_long_tasks = has_idle_threads and bool(self.stop_units)
         # By wave, the indices of the tasks that change this worker's compute weights.
         self.applying_tasks: dict[int, list[int]] = defaultdict(list)
         self._factors: FactorFlow | None = None
         self._tasks: dict[int, _Task] = {}  # by their index in the graph
-        self._task_groups: dict[tuple[Kind, bool, bool], TaskGroup] = {}
+        self._task_groups: dict[tuple[Kind, bool, bool, bool], TaskGroup] = {}
         # By kind and chunk: the parts that arrive, and the stages in which this worker sends.
         self._incoming: dict[tuple[Kind, int], list[_Part]] = defaultdict(list)
         self._stages: dict[tuple[Kind, int], list[int]] = defaultdict(list)
@@ -130,12 +138,13 @@ class DenseFlow:
             kind: self._add_receivers(kind, phase)
             for kind, phase in zip(_FAILPOINTS, phases, strict=True)
         }
-        groups: dict[_TaskKey, list[tuple[int, int]]] = defaultdict(list)
-        for chunk in range(len(self._layers)):
-            for key, actions in self._list_tasks(chunk):
-                groups[key].append((chunk, actions))
-        for key, members in groups.items():
-            self._add_batches(key, members)
+        for list_tasks in self._list_early_tasks, self._list_tasks:
+            groups: dict[_TaskKey, list[tuple[int, int]]] = defaultdict(list)
+            for chunk in range(len(self._layers)):
+                for key, actions in list_tasks(chunk):
+                    groups[key].append((chunk, actions))
+            for key, members in groups.items():
+                self._add_batches(key, members)
         if self._defers_differences:
             self._add_deferred_batches()
         for kind, frames in outgoing.items():
@@ -199,19 +208,42 @@ class DenseFlow:
             wave = self._waves[group_chunks[0]] if self.stop_units else 0
             self._coalescer.add_sender(keys, parts, URGENT + 1 + wave)
 
-    def _list_tasks(self, chunk: int) -> list[tuple[_TaskKey, int]]:
+    def _has_early_sums(self, chunk: int) -> bool:
+        """Return whether this worker computes its sums of chunk before the others' arrive.
+
+        Their hop then waits for no product, and full batches use all threads. On the task thread,
+        those batches would delay more than they save (journal/hop-latency.md).
+        """
+        context, is_grouped = self._context, self._tiling.positions[chunk] != NO_TILE
+        sum_count = self._tiling.group_count if is_grouped else self._worker_count
+        is_large = self._backward_row_count >= MIN_EARLY_SUM_ROW_COUNT * sum_count
+        is_summed = self.offloads_long_tasks and context.routes.computes_sums[chunk]
+        return bool(is_large and is_summed and self._incoming.get((Kind.DENSE_PARTIAL, chunk)))
+
+    def _get_sum_priority(self, chunk: int) -> tuple[int, ...]:
         """Order the work by how much of a chunk's path is still ahead, within a wave."""
+        stages = self._stages.get((Kind.DENSE_PARTIAL, chunk), ())
+        return _PRIORITY, self._waves[chunk], bool(self._context.routes.is_root[chunk]), *stages
+
+    def _list_early_tasks(self, chunk: int) -> list[tuple[_TaskKey, int]]:
+        if not self._has_early_sums(chunk):
+            return []
+        priority = self._get_sum_priority(chunk)
+        key = _TaskKey(Kind.DENSE_PARTIAL, self._is_tile[chunk], (PEERS_READY,), priority, True)
+        return [(key, Action.COMPUTE_GRADIENTS | Action.PACK_SUMS)]
+
+    def _list_tasks(self, chunk: int) -> list[tuple[_TaskKey, int]]:
         routes, wave, tasks = self._context.routes, self._waves[chunk], []
         if routes.computes_sums[chunk]:
-            is_root, is_tile = bool(routes.is_root[chunk]), self._is_tile[chunk]
+            is_tile, priority = self._is_tile[chunk], self._get_sum_priority(chunk)
             inputs = (PEERS_READY, *self._list_events(Kind.DENSE_PARTIAL, chunk))
-            stages = self._stages.get((Kind.DENSE_PARTIAL, chunk), ())
-            priority = (_PRIORITY, wave, is_root, *stages)
-            actions = Action.COMPUTE_GRADIENTS | Action.PACK_SUMS * (
-                (self._get_sum_kind(chunk), chunk) in self._stages
-            )
-            if is_root and routes.is_holder[chunk]:
+            actions = Action.PACK_SUMS * ((self._get_sum_kind(chunk), chunk) in self._stages)
+            if routes.is_root[chunk] and routes.is_holder[chunk]:
                 actions |= self._choose_update_actions(chunk)
+            if self._has_early_sums(chunk):  # it is short, and another machine waits for it
+                is_tile, priority = False, (_PRIORITY, -1, wave, bool(actions & Action.UPDATE))
+            else:
+                actions |= Action.COMPUTE_GRADIENTS
             tasks.append((_TaskKey(Kind.DENSE_PARTIAL, is_tile, inputs, priority), actions))
         elif routes.is_holder[chunk] and (Kind.DENSE_TOTAL, chunk) not in self._incoming:
             from_factors = bool(self._replicates_factors[chunk])
@@ -276,8 +308,9 @@ class DenseFlow:
             self._add_batch(key, members[start:stop])
 
     def _add_batch(self, key: _TaskKey, members: list[tuple[int, int]]) -> None:
-        graph, event = self._coalescer.graph, ("packed", key.kind, members[0][0])
-        rows = [self._describe_work(key.kind, *member, event) for member in members]
+        graph, event = self._coalescer.graph, ("packed", key.kind, key.is_early, members[0][0])
+        describe_work = self._describe_early_work if key.is_early else self._describe_work
+        rows = [describe_work(key.kind, *member, event) for member in members]
         layer_index, inputs = self._context.layout.layer_count, key.inputs
         computes_gradients = bool(rows[0].actions & Action.COMPUTE_GRADIENTS)
         if key.computes_tiles:
@@ -295,13 +328,23 @@ class DenseFlow:
         max_size = max(
             _BATCH_VALUES_PER_THREAD, _MERGED_VALUES_PER_THREAD * self._context.thread_count
         )
+        is_long = computes_gradients or bool(rows[0].actions & Action.UPDATE)
         group = self._task_groups.setdefault(
-            (key.kind, key.computes_tiles, computes_gradients),
-            TaskGroup(self._run_merged_batches, {}, max_size),
+            (key.kind, key.computes_tiles, computes_gradients, is_long),
+            TaskGroup(self._run_merged_batches, {}, max_size, is_long),
         )
         graph.add_to_group(index, group, sum(row.value_count for row in rows))
         if changes_weights:
             self.applying_tasks[self._waves[rows[0].chunk]].append(index)
+
+    def _describe_early_work(
+        self, kind: Kind, chunk: int, actions: int, event: Hashable
+    ) -> _ChunkWork:
+        """The packed sums count as a part that this worker has received from itself."""
+        part = _Part(kind, chunk, self._context.rank)
+        [slot] = self._coalescer.add_parts([part], event).tolist()
+        self._incoming[kind, chunk].append(part)
+        return _ChunkWork(chunk, actions, self._value_counts[chunk], 0, [], [slot, 0])
 
     def _describe_work(self, kind: Kind, chunk: int, actions: int, event: Hashable) -> _ChunkWork:
         coalescer, output_slots = self._coalescer, [0, 0]

@@ -17,17 +17,10 @@ from exactring.errors import InputError, MismatchError
 from exactring.job.arrays import Int32Array
 from exactring.job.layout import MASTER_FRACTION, Layout
 from exactring.object_store import S3Path
-from exactring.system.files import replace_durably
 
 MODEL_FILE_NAME = "model.safetensors"
 MODEL_FORMAT_VERSION = 1
 _MASTER_TYPE = np.dtype("<i4")
-
-
-def write_model_file(directory: Path, layout: Layout, masters: Iterable[Int32Array]) -> None:
-    """Write the master weights of all chunks, given in chunk order."""
-    with replace_durably(directory / MODEL_FILE_NAME) as file:
-        file.writelines(encode_model_file(layout, masters))
 
 
 def encode_model_file(
@@ -51,8 +44,10 @@ class ModelFile:
         self, directory: Path, layout: Layout, stream: HashingReader | None = None
     ) -> None:
         self._path = directory / MODEL_FILE_NAME
-        self._layout, self._stream = layout, stream
-        header = _encode_header(layout)
+        self._layout, header = layout, _encode_header(layout)
+        self._parts = None
+        if stream is not None:
+            self._parts = stream.read_parts([len(header), *_list_band_sizes(layout)])
         self._offsets = [len(header) + offset for offset in _compute_offsets(layout)]
         try:
             if stream is None and isinstance(self._path, S3Path):
@@ -67,13 +62,16 @@ class ModelFile:
     def read_chunks(self, chunk_indices: Iterable[int]) -> Iterator[Int32Array]:
         """Yield each chunk's master weights, flat and row-major. The caller checks their hash.
 
-        Consecutive chunks of one band share a read. Thread-safe.
+        Consecutive chunks of one band share a read. A stream's embedding chunks are read-only.
+        Thread-safe.
         """
         for band in group_by_band(self._layout, chunk_indices):
             first = self._layout.chunks[band[0]]
             rows = self.read_rows(first.tensor_index, first.row_start, first.row_count)
             for index in band:
-                yield np.array(rows[:, self._layout.chunks[index].slices[1]], np.int32).reshape(-1)
+                is_view = self._parts is not None and index >= self._layout.dense_chunk_count
+                master = rows[:, self._layout.chunks[index].slices[1]]
+                yield np.array(master, np.int32, copy=None if is_view else True).reshape(-1)
 
     def read_rows(self, tensor_index: int, row_start: int, row_count: int) -> Int32Array:
         """Return whole rows of one tensor, read-only."""
@@ -85,9 +83,9 @@ class ModelFile:
             raise MismatchError(f"{self._path} was truncated while it was being read")
         return np.frombuffer(content, _MASTER_TYPE).reshape(row_count, width)
 
-    def _read_bytes(self, offset: int, byte_count: int) -> bytes:
-        if self._stream is not None:
-            return self._stream.read(byte_count)
+    def _read_bytes(self, offset: int, byte_count: int) -> bytes | memoryview:
+        if self._parts is not None:
+            return next(self._parts)
         with self._path.open("rb", buffering=0) as file:
             file.seek(offset)
             return file.read(byte_count)
@@ -100,6 +98,12 @@ def group_by_band(layout: Layout, chunk_indices: Iterable[int]) -> list[list[int
         return layout.chunks[chunk_index].tensor_index, layout.chunks[chunk_index].row_start
 
     return [list(band) for _, band in itertools.groupby(chunk_indices, get_band)]
+
+
+def _list_band_sizes(layout: Layout) -> list[int]:
+    bands = group_by_band(layout, range(layout.chunk_count))
+    sizes = (layout.chunk_value_counts * _MASTER_TYPE.itemsize).tolist()
+    return [sum(sizes[band[0] : band[-1] + 1]) for band in bands]
 
 
 def _compute_offsets(layout: Layout) -> list[int]:

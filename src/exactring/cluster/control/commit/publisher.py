@@ -11,6 +11,7 @@ from exactring.cluster import protocol
 from exactring.cluster.consensus.quorum import (
     count_required_members,
     find_missing_writers,
+    lacks_witnesses,
     list_predecessors,
 )
 from exactring.cluster.consensus.stable_voters import has_stable_machines
@@ -46,11 +47,13 @@ from exactring.storage.commit_record import (
     MachineId,
     Membership,
     find_first_missing_step,
+    hash_content,
     list_revision_blobs,
 )
 from exactring.storage.ledger.entry import LedgerEntry
 
 MAX_RECORDED_ABSENT_COUNT = 32  # bounds the record; the leader itself remembers all
+RUN_ID_LENGTH = 32
 
 
 class Publisher:
@@ -76,6 +79,7 @@ class Publisher:
         self._pins = PinnedSaves(head.history.record if head.history else None, context.now_s)
         self._frees_checkpoints = True  # the published record brought a new save
         self._memberships = head.memberships
+        self._has_new_run_id = False  # since the last publication
         self._is_dirty = head.history is not None
         self.proposed_sequence = 0
         self.stopped_at_s = math.inf  # machines that connect later are replacements
@@ -207,7 +211,7 @@ class Publisher:
             not previous or previous.record.recent_saves != record.recent_saves
         )
         self.published, self.recording = self.recording, None
-        self._memberships = (self.published.record.members,)
+        self._memberships, self._has_new_run_id = (self.published.record.members,), False
         self.check_record()
 
     def advance_publication(self) -> None:
@@ -222,6 +226,7 @@ class Publisher:
             if has_stable_machines(had_stable, self._roster.count_stable_machines()) != had_stable:
                 record = replace(self.latest.record, has_stable_machines=True)
                 self.latest = replace(self.latest, record=record)  # it needs no record of its own
+        self._renew_run_id()
         self._catalog.advance_adoptions()
         self._is_dirty |= self._catalog.has_changed
         if voters := self._choose_next_voters(self.latest, self._list_candidates()):
@@ -251,6 +256,18 @@ class Publisher:
                 state = machine.state if machine.is_current else None
                 if state and (request := build_store_request(state, hashes)):
                     self._roster.request(machine, request)
+
+    def _renew_run_id(self) -> None:
+        """Retired voters may continue the earlier id (journal/choosing-the-head.md)."""
+        context, published = self._context, self.published
+        has_finished = published and published.record.step == published.job.steps  # they know it
+        if context.retired_disk_ids and not (self._has_new_run_id or has_finished):
+            self._has_new_run_id = lacks_witnesses(self._memberships, context.retired_disk_ids)
+            if self._has_new_run_id:
+                seed = f"{context.term.leader_id}-{self.proposed_sequence}".encode()
+                self.update_record(resumed_run_id=hash_content(seed)[:RUN_ID_LENGTH])
+                self._catalog.require_new_run_ids()
+                self._proposal = None  # it has the earlier id
 
     def _list_adopted_memberships(self, record: CommitRecord) -> list[Membership]:
         """Return the former voters of adopted runs, if a write quorum of them can store record."""

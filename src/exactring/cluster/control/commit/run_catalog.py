@@ -2,6 +2,8 @@
 
 from collections.abc import Collection, Iterable
 
+from msgspec.structs import replace
+
 from exactring.cluster.consensus import adoption
 from exactring.cluster.consensus.head import Evidence, Report
 from exactring.cluster.control.context import Context
@@ -72,6 +74,11 @@ class RunCatalog:
     def repeat_adoptions(self, accepts_unknown_saves: bool) -> None:
         """Call it after a retirement."""
         self._checked_usable, self._accepts_unknown_saves = None, accepts_unknown_saves
+
+    def require_new_run_ids(self) -> None:
+        """The retired voters of the current run were also those of the adopted ones."""
+        runs = (replace(r, needs_new_run_id=True) if r.is_adopted else r for r in self.runs)
+        self._replace_runs(tuple(runs))
 
     def list_unadopted_voters(self) -> list[MachineId]:
         runs = (run for run in self.runs if not run.is_adopted)

@@ -34,6 +34,9 @@ ROUND_CHUNK_COUNT = 128
 ROUND_TIMEOUT_FACTOR = 2  # failure timeouts
 MIN_COPIED_CHUNKS_PER_S = 20
 MAX_OVERDUE_SHARE = 0.25
+# Copying this many chunks of a spare save at once would fill a link for over a second, and all
+# steps wait for that machine (journal/held-joins.md).
+MIN_PACED_CHUNK_COUNT = 128
 
 
 class Repair:
@@ -51,10 +54,13 @@ class Repair:
         self._archives: tuple[CheckpointId, ...] = ()
         self._leaving_machines: frozenset[str] = frozenset()
         self._fetches: dict[Machine, list[tuple[int, protocol.Fetch]]] = {}  # of the last round
+        self._round_steps: set[int] = set()  # of its checkpoints, until it is cancelled
         self._settled: set[CheckpointId] = set()  # the last round found no further copy to make
         self._prompt_round_count = PROMPT_ROUND_COUNT
         self._next_round_at_s = context.now_s
         self._settled_at_s: float | None = None  # of the last round, if it left nothing to copy
+        self._is_spare_incomplete = False  # its copies do not wait for a lost machine
+        self._paced_machine_count: int | None = None  # at the start of the round, if it is paced
 
     @property
     def is_idle(self) -> bool:
@@ -82,6 +88,8 @@ class Repair:
         assert published is not None
         record = published.record
         self._end_round(machines)
+        self._end_pacing_if_urgent(machines, generation)
+        self._cancel_obsolete_round(record)
         self.delete_surplus(published)
         if generation and generation is not self._generation:
             self._spares.record_holders(generation.workers, generation.held_chunks)
@@ -95,7 +103,7 @@ class Repair:
         if may_choose and self._spares.choose_save(
             publisher, machines, step, generation is None, is_older_obsolete
         ):
-            self._prompt_round_count, self._settled_at_s = PROMPT_ROUND_COUNT, None
+            self._prompt_round_count, self._is_spare_incomplete = PROMPT_ROUND_COUNT, True
             return
         if self.is_idle and context.now_s >= self._next_round_at_s:
             self._prompt_round_count = 1
@@ -104,13 +112,21 @@ class Repair:
         is_due = self._prompt_round_count > 0
         if not is_due or self._copying or not all(machine.is_current for machine in machines):
             return
-        if generation and self._awaits_lost_machine():
-            return
         checkpoints = _list_repaired_checkpoints(record, generation)
+        if is_waiting := generation is not None and self._awaits_lost_machine():
+            if not self._is_spare_incomplete:
+                return
+            checkpoints = list(record.spare_saves[-1:])
         if generation and any(generation.saves.is_write_awaited(c.step) for c in checkpoints):
             return
         self._start_round(published, checkpoints)
-        self._settled_at_s = None if self._fetches else context.now_s
+        self._is_spare_incomplete &= self._prompt_round_count > 0
+        if not self._copies_only_spare_save(record):
+            self._settled_at_s = None
+        elif is_waiting:  # the other checkpoints follow after the wait
+            self._prompt_round_count = max(1, self._prompt_round_count)
+        elif not self._fetches:
+            self._settled_at_s = context.now_s
         if publisher.is_caught_up and is_older_obsolete():
             publisher.update_record(spare_saves=record.spare_saves[1:])
 
@@ -119,6 +135,8 @@ class Repair:
         context, roster, count = self._context, self._roster, len(self._machines)
         if self._settled_at_s is None or context.leaving_machines:
             return False
+        if context.now_s > self._settled_at_s + 2 * RETRY_INTERVAL * context.timeout_s:
+            return False  # paced rounds and such waits have alternated, and archives need a round
         times_s = [at_s for at_s in roster.lost_at_s.values() if at_s >= self._settled_at_s]
         if not times_s:  # it may have connected, but its listing counts only after its promise
             returning = (m for m in roster.machines.values() if not roster.has_promised(m))
@@ -128,6 +146,38 @@ class Repair:
             return False
         wait_s = compute_return_wait_s(context.layout, replica_count, count, context.timeout_s)
         return context.now_s < times_s[0] + wait_s
+
+    def _copies_only_spare_save(self, record: CommitRecord) -> bool:
+        return self._round_steps <= {checkpoint.step for checkpoint in record.spare_saves[-1:]}
+
+    def _choose_pacing_s(self, published: History, chunk_count: int) -> float:
+        """Return the duration of a round in which a machine copies at most chunk_count chunks."""
+        is_training = self._generation is not None and not self._leaving_machines
+        is_large = chunk_count >= MIN_PACED_CHUNK_COUNT
+        if not (is_training and is_large and self._copies_only_spare_save(published.record)):
+            return 0.0
+        checkpoint = published.record.spare_saves[-1]
+        manifest = published.manifests[checkpoint.manifest_hash]
+        on_disk = list_disk_chunks(self._machines, checkpoint, manifest)
+        copy_count = count_fewest_copies(on_disk.values(), self._context.layout.chunk_count)
+        return self._spares.compute_pacing_s() if copy_count >= MIN_HOLDER_COUNT else 0.0
+
+    def _end_pacing_if_urgent(self, machines: list[Machine], generation: Generation | None) -> None:
+        """The next round may have required copies, or the job's end waits for this one."""
+        if self._paced_machine_count is None:
+            return
+        has_second_loss = len(machines) < self._paced_machine_count - 1
+        if has_second_loss or generation is None or self._context.leaving_machines:
+            self._paced_machine_count = None
+            for worker in self._copying:
+                self._context.send(worker.connection_id, protocol.EndCopyPacing())
+
+    def _cancel_obsolete_round(self, record: CommitRecord) -> None:
+        """The last save replaces an incomplete spare save, and must not wait for its copies."""
+        if self._round_steps and self._round_steps.isdisjoint(c.step for c in record.checkpoints):
+            self._round_steps = set()
+            for worker in self._copying:
+                self._context.send(worker.connection_id, protocol.EndCopyPacing(is_cancelled=True))
 
     def _end_round(self, machines: list[Machine]) -> None:
         """Stop waiting for the workers that are lost or overdue."""
@@ -186,18 +236,19 @@ class Repair:
                     chunk_counts[machine] += len(fetch.chunk_indices)
                     if is_permanent:
                         machine.disk_usages.clear()
+        if not is_partial or fetches == self._fetches:
+            self._prompt_round_count = max(0, self._prompt_round_count - 1) if fetches else 0
+        self._fetches, largest_count = fetches, max(chunk_counts.values(), default=0)
+        self._round_steps = {step for items in fetches.values() for step, _ in items}
+        pacing_s = self._choose_pacing_s(published, largest_count)
+        self._paced_machine_count = len(machines) if pacing_s else None
         for machine, machine_fetches in fetches.items():
             worker = machine.choose_worker()
             self._copying.add(worker)
-            context.send(worker.connection_id, protocol.CopyChunks(machine_fetches))
+            context.send(worker.connection_id, protocol.CopyChunks(machine_fetches, pacing_s))
         if fetches:
-            context.log("repair_started", machine_count=len(fetches))
-        if not is_partial or fetches == self._fetches:
-            self._prompt_round_count = max(0, self._prompt_round_count - 1) if fetches else 0
-        self._fetches, copy_s = (
-            fetches,
-            max(chunk_counts.values(), default=0) / MIN_COPIED_CHUNKS_PER_S,
-        )
+            context.log("repair_started", machine_count=len(fetches), pacing_s=round(pacing_s, 1))
+        copy_s = max(pacing_s, largest_count / MIN_COPIED_CHUNKS_PER_S)
         self._round_deadline_s = context.now_s + ROUND_TIMEOUT_FACTOR * context.timeout_s + copy_s
         self._next_round_at_s = context.now_s + RETRY_INTERVAL * context.timeout_s
 

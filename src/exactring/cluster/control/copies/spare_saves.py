@@ -28,6 +28,7 @@ MAX_RECEIVED_BYTES = 48_000_000
 MAX_INTERVAL_S = 45.0
 MAX_INTERVAL_IN_TIMEOUTS = 9
 COPY_DURATION_SHARE = 0.25  # of the interval; copies that take longer shorten it by the excess
+PACED_DURATION_SHARE = 0.4  # of the interval, over which large copies are spread
 # Receiving and serving this much takes 1.7% of a core. A spare save that still lacks copies is not
 # replaced before they could be made at this rate, or a large state might never get them.
 MAX_RECEIVED_BYTES_PER_THREAD_S = 2_000_000
@@ -64,10 +65,12 @@ class SpareSaves:
     def __init__(self, context: Context) -> None:
         self._context = context
         self._state_byte_count = STATE_BYTES_PER_VALUE * context.layout.parameter_count
+        self._max_interval_s = min(MAX_INTERVAL_S, MAX_INTERVAL_IN_TIMEOUTS * context.timeout_s)
         self._newest: CheckpointId | None = None
         self._newest_at_s = context.now_s  # when it was first seen published
         self._save_interval_s = 0.0
         self._chosen_at_s = -math.inf  # _newest_at_s of the last choice
+        self._previous_chosen_at_s = -math.inf  # and of the one before
         self._copy_duration_s = 0.0  # for which the last choice has lacked copies
         self._has_released_saves = False  # since the last save
         self._held_byte_counts: Counter[str] = Counter()  # of one save, by machine name
@@ -81,6 +84,17 @@ class SpareSaves:
 
     def count_copies(self, machine_count: int) -> int:
         return count_spare_copies(self._context.run.options, self._context.layout, machine_count)
+
+    def compute_pacing_s(self) -> float:
+        """Return the time for which the copies of the newest spare save may still be paced.
+
+        Pacing never makes the previous one older than a full interval and its copies would.
+        """
+        due_at_s = min(
+            self._chosen_at_s + PACED_DURATION_SHARE * self._max_interval_s,
+            self._previous_chosen_at_s + (1 + COPY_DURATION_SHARE) * self._max_interval_s,
+        )
+        return max(0.0, due_at_s - self._context.now_s)
 
     def compute_headrooms(
         self, machines: list[Machine], record: CommitRecord
@@ -170,6 +184,7 @@ class SpareSaves:
             self._chosen_at_s = self._newest_at_s
             return False
         if self._has_room_for_new_save(machines, record):
+            self._previous_chosen_at_s = self._chosen_at_s
             self._chosen_at_s, self._context.low_space_machines = self._newest_at_s, ()
             kept = record.spare_saves[1:] if is_older_obsolete() else record.spare_saves[:1]
             publisher.update_record(spare_saves=(*kept, newest))
@@ -229,7 +244,7 @@ class SpareSaves:
 
     def _compute_interval_s(self, machines: list[Machine], record: CommitRecord) -> float:
         byte_count = self.count_copies(len(machines)) * self._state_byte_count
-        interval_s = min(MAX_INTERVAL_S, MAX_INTERVAL_IN_TIMEOUTS * self._context.timeout_s)
+        interval_s = self._max_interval_s
         if len(record.spare_saves) < 2:  # the newest has its copies
             return interval_s - max(0.0, self._copy_duration_s - COPY_DURATION_SHARE * interval_s)
         if stable := list_stable_machines(machines, record):

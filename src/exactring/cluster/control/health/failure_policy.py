@@ -71,7 +71,7 @@ class FailurePolicy:
         if is_fatal:
             self._context.fail(failure.exit_code, failure.message)
 
-    def recall_holders(self, has_saved_step: Callable[[list[Machine]], bool]) -> None:
+    def readmit_holders(self, has_saved_step: Callable[[list[Machine]], bool]) -> None:
         """End the quarantines for missing data if those machines make recomputing needless."""
         context, roster = self._context, self._roster
         if (

@@ -1,6 +1,7 @@
 """The checks that the leader runs on the workers' heartbeats, once per heartbeat interval."""
 
 from exactring.cluster.control.context import Context
+from exactring.cluster.control.health.contention import ContentionDetector
 from exactring.cluster.control.health.findings import Finding
 from exactring.cluster.control.health.stalls import StallDetector, find_late_senders
 from exactring.cluster.control.health.stragglers import StragglerDetector, find_suspended_evictees
@@ -14,6 +15,7 @@ class HealthMonitor:
     def __init__(self, context: Context, roster: Roster) -> None:
         self._context, self._roster = context, roster
         self._stalls = StallDetector(context, roster)
+        self._contention = ContentionDetector(context, roster)
         self._stragglers: tuple[Generation, StragglerDetector] | None = None
         self._due_at_s = context.now_s
         self.wait_reason: str | None = None  # why no step is made, although no machine is to blame
@@ -38,6 +40,7 @@ class HealthMonitor:
             return False
         self._due_at_s = context.now_s + roster.heartbeats.interval_s
         self._report_findings(self._stalls.find_hung_machines() + find_suspended_evictees(roster))
+        self._report_findings(self._contention.find_contended_machines(generation))
         workers = generation.workers if generation else list(roster.workers.values())
         self.idle_s = self._stalls.measure_idle_s(workers)
         self.wait_reason = self._stalls.describe_wait(workers) if generation else None

@@ -53,9 +53,7 @@ class StragglerDetector:
         self._context, self._roster, self._generation = context, roster, generation
         self._window_started_at_s = context.now_s
         self._window_counts: Counter[str] = Counter()  # in a row, by suspect
-        self._thread_counts: Counter[str] = Counter()
-        for member in generation.members:
-            self._thread_counts[member.machine] += member.thread_count * member.computes
+        self._thread_counts = generation.count_compute_threads()
         self._thread_count = self._thread_counts.total()
         self.slow_machines: set[str] = set()
 
@@ -95,16 +93,11 @@ class StragglerDetector:
         next_shares = [*(suspect.lost_share for suspect in suspects[1:]), floor]
         current_speed = 1 - suspects[0].lost_share
         best_count, best_speed, thread_share = 0, MIN_SPEEDUP * current_speed, 1.0
-        for index, suspect in enumerate(suspects[: self._count_allowed_evictions()]):
+        for index, suspect in enumerate(suspects[: count_allowed_evictions(self._roster)]):
             thread_share -= self._thread_counts[suspect.name] / self._thread_count
             if (speed := thread_share * (1 - max(floor, next_shares[index]))) > best_speed:
                 best_count, best_speed = index + 1, speed
         return suspects[:best_count], 1 - current_speed / (best_speed + _EPSILON)
-
-    def _count_allowed_evictions(self) -> int:
-        roster = self._roster
-        limit = max(1, len(roster.machines) // MIN_MACHINES_PER_EVICTION)
-        return max(0, limit - len(roster.list_slow_machines()))
 
     def _take_usage(self, worker: Worker) -> Usage | None:
         samples, workers = list(worker.time_usages), self._generation.workers
@@ -150,6 +143,11 @@ class StragglerDetector:
         # No machine costs more time than the others spend waiting.
         waiting = median(usage.waiting for usage in computing)
         return [s._replace(lost_share=min(s.lost_share, waiting, 1.0)) for s in suspects]
+
+
+def count_allowed_evictions(roster: Roster) -> int:
+    limit = max(1, len(roster.machines) // MIN_MACHINES_PER_EVICTION)
+    return max(0, limit - len(roster.list_slow_machines()))
 
 
 def find_suspended_evictees(roster: Roster) -> list[Finding]:

@@ -2,6 +2,7 @@
 
 import itertools
 import math
+from collections import deque
 from collections.abc import Collection
 
 from exactring.cluster import protocol
@@ -17,6 +18,10 @@ MIN_AMORTIZATION_TIME_IN_TIMEOUTS = 12
 # and for at most this long after the last failure, since failures tend to follow each other.
 MAX_POSTPONEMENT_IN_TIMEOUTS = 18
 MAX_POSTPONEMENT_S = 90.0  # a longer failure timeout does not spread the failures further
+# While failures recur, a prefetched join is held for this many of their intervals after the last.
+MAX_HOLD_IN_FAILURE_INTERVALS = 2
+FAILURE_INTERVAL_COUNT = 3  # the longest of these counts, since one cause can end two generations
+MAX_HELD_SHARE_COUNT = 2  # no more than the replicas of this many machines wait for a failure
 
 
 class Admission:
@@ -24,6 +29,8 @@ class Admission:
 
     A postponed join is only a probation. Its joiners enter with the next change that a failure
     forces, or are prepared again when the postponement ends (journal/membership-changes.md).
+    A held join is prefetched as well, so that the same change restores its lost replicas. Without
+    joiners, the moves of those replicas are held alike (journal/held-joins.md).
     """
 
     def __init__(self, context: Context, roster: Roster) -> None:
@@ -38,11 +45,14 @@ class Admission:
         self._batch: set[Worker] = set()
         self._is_change_due = False
         self._failed_at_s = -math.inf  # the last end of a generation that was not prepared
+        self._failure_intervals_s: deque[float] = deque(maxlen=FAILURE_INTERVAL_COUNT)
+        self._is_held = False  # _passed waits for the next failure
+        self._started_at_s = self._preparation_s = 0.0  # of the last preparation
 
     @property
     def is_preparing(self) -> bool:
         current = self._running or self._passed
-        return current is not None and not current.is_postponed
+        return current is not None and not (current.is_postponed or self._is_held)
 
     def receive_report(self, worker: Worker, report: protocol.Prepared) -> None:
         if self._running:
@@ -61,9 +71,11 @@ class Admission:
         stable = [w for w in joiners if w.hello.machine.name not in self._unstable_machines]
         may_postpone = not (is_urgent or generation.has_deferred_moves)
         is_postponed = may_postpone and self._is_join_postponed(generation, joiners)
+        may_hold = not is_urgent and self._is_join_held(generation, joiners)
         if current := self._running or self._passed:
             # A machine that comes back takes its lost replicas, so no other needs to copy them.
             is_extensible = not current.joiners or (current.is_postponed and not self._running)
+            is_extensible |= self._is_held and may_hold and self._has_time_to_prepare()
             has_new_joiners = is_extensible and not set(current.joiners).issuperset(stable)
             if may_start and (has_new_joiners or (current.is_postponed and not is_postponed)):
                 self.cancel_preparation()
@@ -71,17 +83,19 @@ class Admission:
             self._report_losses(removed)
             self._remove_joiners(current, removed)
             if self._running and self._running.is_finished:
-                self._finish_phase(self._running, is_urgent)
+                self._finish_phase(self._running, opens_links=not (is_urgent or may_hold))
         elif may_start and (joiners or generation.are_moves_due):
             joiners = stable if stable or generation.are_moves_due else joiners
-            number = next(self._numbers)
+            number, self._started_at_s = next(self._numbers), self._context.now_s
             self._running = Preparation(self._context, generation, joiners, number, is_postponed)
             self._context.log(
                 "preparation_started", joiner_count=len(joiners), is_postponed=is_postponed
             )
         if (current := self._running or self._passed) and not current.is_postponed:
             self._batch = set(joiners)
-        self._is_change_due = self._passed is not None and not self._passed.is_postponed
+        is_prepared = self._passed is not None and not self._passed.is_postponed
+        self._is_held = is_prepared and may_hold and not self._is_change_due
+        self._is_change_due = is_prepared and not self._is_held
         return self._is_change_due
 
     def cancel_preparation(self) -> None:
@@ -92,8 +106,11 @@ class Admission:
     def end_generation(self) -> None:
         """Drop an unfinished preparation. A finished one serves the next generation."""
         if not self._is_change_due:
+            self._failure_intervals_s.append(self._context.now_s - self._failed_at_s)
+            if self._failure_intervals_s[-1] > self._max_postponement_s:
+                self._failure_intervals_s.clear()
             self._failed_at_s = self._context.now_s
-        self._is_change_due = False
+        self._is_change_due = self._is_held = False
         if self._running:
             self.cancel_preparation()
 
@@ -110,15 +127,35 @@ class Admission:
         is_prepared = current is not None and joiner in current.held_chunks
         return is_prepared or not is_copying_ledger(self._context, self._roster.get_machine(joiner))
 
+    @property
+    def _max_postponement_s(self) -> float:
+        return min(MAX_POSTPONEMENT_IN_TIMEOUTS * self._context.timeout_s, MAX_POSTPONEMENT_S)
+
     def _is_join_postponed(self, generation: Generation, joiners: list[Worker]) -> bool:
-        context = self._context
-        limit_s = min(MAX_POSTPONEMENT_IN_TIMEOUTS * context.timeout_s, MAX_POSTPONEMENT_S)
-        if context.now_s - self._failed_at_s > limit_s:
+        if self._context.now_s - self._failed_at_s > self._max_postponement_s:
             return False
+        min_time_s = MIN_AMORTIZATION_TIME_IN_TIMEOUTS * self._context.timeout_s
+        return self._compute_amortization_time_s(generation, joiners) >= min_time_s
+
+    def _is_join_held(self, generation: Generation, joiners: list[Worker]) -> bool:
+        """A failure is expected before joiners would have made up for a change of their own."""
+        interval_s = max(self._failure_intervals_s, default=0.0)
+        hold_s = min(MAX_HOLD_IN_FAILURE_INTERVALS * interval_s, self._max_postponement_s)
+        if self._context.leaving_machines or self._context.now_s >= self._failed_at_s + hold_s:
+            return False
+        if self._compute_amortization_time_s(generation, joiners) < interval_s:
+            return False
+        return generation.count_missing_shares() <= MAX_HELD_SHARE_COUNT
+
+    def _has_time_to_prepare(self) -> bool:
+        """A failure would cancel the new preparation, and then no joiner enters."""
+        expected_at_s = self._failed_at_s + min(self._failure_intervals_s, default=0.0)
+        return self._context.now_s + 2 * self._preparation_s < expected_at_s
+
+    def _compute_amortization_time_s(self, generation: Generation, joiners: list[Worker]) -> float:
         batch = joiners if self._batch.isdisjoint(joiners) else self._batch.union(joiners)
         member_ratio = len(generation.workers) / max(1, len(batch))
-        amortization_time_s = self._roster.policy.change_duration_s * member_ratio
-        return amortization_time_s >= MIN_AMORTIZATION_TIME_IN_TIMEOUTS * context.timeout_s
+        return self._roster.policy.change_duration_s * member_ratio
 
     def _report_losses(self, joiners: Collection[Worker]) -> None:
         roster, reason = self._roster, "it was lost repeatedly during its probation"
@@ -135,13 +172,14 @@ class Admission:
             if not preparation.joiners:
                 self.cancel_preparation()
 
-    def _finish_phase(self, preparation: Preparation, is_urgent: bool) -> None:
+    def _finish_phase(self, preparation: Preparation, opens_links: bool) -> None:
         if not preparation.is_connecting:
             self._finish_probation(preparation)
-            if self._running and not is_urgent:
+            if self._running and opens_links:
                 preparation.request_links(next(self._numbers))
         if self._running and preparation.is_finished:
             self._running, self._passed = None, preparation
+            self._preparation_s = self._context.now_s - self._started_at_s
             self._context.log("preparation_finished", joiner_count=len(preparation.joiners))
 
     def _finish_probation(self, preparation: Preparation) -> None:

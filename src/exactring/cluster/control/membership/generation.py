@@ -1,5 +1,6 @@
 """One running generation: its plan, its start and its adoption by a new leader."""
 
+from collections import Counter
 from collections.abc import Callable, Mapping
 from typing import NamedTuple
 
@@ -77,6 +78,7 @@ class Generation:
         self.uses_memory = False
         self.recomputed_head_step = -1  # the published step, if the generation starts before it
         self.save_count = 0
+        self._phases_s: dict[Worker, dict[str, float]] = {}
         self.held_chunks: list[list[int]] = []  # by rank
         self.saves = SaveCollector(
             context,
@@ -99,8 +101,13 @@ class Generation:
         prepared_chunks = successor.held_chunks if successor else {}
         prepared = successor.plan if successor and list(prepared_chunks) == self.workers else None
         holders = _decode_holders(prepared) if prepared else None
-        if previous and not successor and point.step < last_step:
-            holders = self._keep_holders(point, previous)
+        if holders is None and previous and point.step < last_step:
+            holders = self._keep_holders(point, previous, successor)
+            has_one_copy = (
+                point.count_memory_copies(self._context.layout.chunk_count) < MIN_HOLDER_COUNT
+            )
+            if successor and first_save == "skipped" and has_one_copy:
+                first_save = "background"
         if holders is None:
             holders = self._place_chunks(point, prepared_chunks)
             if first_save == "skipped":  # some chunk of the saved step may have only one copy
@@ -175,6 +182,11 @@ class Generation:
         return True
 
     @property
+    def machine_names(self) -> list[str]:
+        """By rank."""
+        return [member.machine for member in self.members]
+
+    @property
     def are_moves_due(self) -> bool:
         return self.has_deferred_moves and self._context.now_s >= self.moves_due_at_s
 
@@ -183,11 +195,26 @@ class Generation:
         published = self._publisher.published
         return published.record.retention if published else None
 
+    def count_compute_threads(self) -> Counter[str]:
+        """Return the threads of each machine's computing workers, by its name."""
+        thread_counts: Counter[str] = Counter()
+        for member in self.members:
+            thread_counts[member.machine] += member.thread_count * member.computes
+        return thread_counts
+
     def count_fewest_holders(self, is_counted: Callable[[Worker], bool]) -> int:
         """Return the counted holders of the chunk that has the fewest."""
         pairs = zip(self.workers, self.held_chunks, strict=True)
         chunk_lists = (chunks for worker, chunks in pairs if is_counted(worker))
         return count_fewest_copies(chunk_lists, self._context.layout.chunk_count)
+
+    def count_missing_shares(self) -> float:
+        """Return the replicas without a holder, in units of the largest machine's replicas."""
+        assert self.plan is not None, f"generation {self.number} has not started"
+        counts: Counter[str] = Counter()
+        for member, chunks in zip(self.members, self.held_chunks, strict=True):
+            counts[member.machine] += len(chunks)
+        return (_decode_holders(self.plan).size - counts.total()) / max(counts.values())
 
     def request_end(self) -> None:
         """Let the workers finish their step, so that no work is lost and no weights need repair."""
@@ -200,6 +227,17 @@ class Generation:
             self.is_halting = True
             self._broadcast(protocol.Halt())
 
+    def record_phases(self, worker: Worker, phases_s: dict[str, float]) -> None:
+        """Once all workers have reported, log each phase's longest duration and its machine."""
+        self._phases_s[worker] = phases_s
+        if len(self._phases_s) == len(self.workers):
+            durations: dict[str, list[tuple[float, str]]] = {}
+            for member, member_phases_s in self._phases_s.items():
+                for name, duration_s in member_phases_s.items():
+                    durations.setdefault(name, []).append((duration_s, member.hello.machine.name))
+            maxima = {name: max(items) for name, items in durations.items()}
+            self._context.log("slowest_phases", phases_s=maxima)
+
     def receive_save(self, worker: Worker, saved: Saved) -> None:
         self.saves.receive_save(self.ranks[worker], saved)
 
@@ -211,15 +249,22 @@ class Generation:
             self.save_count += 1
             self.is_complete = saved.is_last
 
-    def _keep_holders(self, point: RestorePoint, previous: "Generation") -> Int32Array | None:
-        """Return the holders of previous that are still members, if they are enough."""
-        options, plan = self._context.run.options, previous.plan
+    def _keep_holders(
+        self, point: RestorePoint, previous: "Generation", successor: Successor | None
+    ) -> Int32Array | None:
+        """Return the holders of successor, or else of previous, that are members, if enough."""
+        options, plan = self._context.run.options, (successor or previous).plan
         if plan is None or options.replicas == "all":
+            return None
+        if successor and self._context.leaving_machines:
             return None
         new_ranks = [self.ranks.get(worker, NO_PEER) for worker in previous.workers]
         pairs = zip(new_ranks, previous.held_chunks, strict=True)
         if not all(point.in_memory[r].issuperset(chunks) for r, chunks in pairs if r != NO_PEER):
             return None  # its moves are unfinished, so other workers may have the copies
+        if successor:
+            new_ranks = [self.ranks.get(worker, NO_PEER) for worker in successor.held_chunks]
+        had_deferred_moves = previous.has_deferred_moves and not successor
         machine_count = len({member.machine for member in self.members})
         holders = keep_holders(
             _decode_holders(plan),
@@ -230,11 +275,11 @@ class Generation:
         if holders is None:
             return None
         is_unchanged = new_ranks == list(range(len(self.workers)))
-        self.has_deferred_moves = previous.has_deferred_moves or not is_unchanged
+        self.has_deferred_moves = had_deferred_moves or not is_unchanged
         layout, timeout_s = self._context.layout, self._context.timeout_s
         wait_s = compute_return_wait_s(layout, holders.shape[1], machine_count, timeout_s)
         self.moves_due_at_s += max(timeout_s, wait_s)
-        if previous.has_deferred_moves:
+        if had_deferred_moves:
             self.moves_due_at_s = previous.moves_due_at_s
         return holders
 

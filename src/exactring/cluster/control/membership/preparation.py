@@ -20,6 +20,7 @@ from exactring.cluster.control.membership.generation import (
     describe_members,
 )
 from exactring.cluster.control.membership.plan_tree import send_starts
+from exactring.cluster.control.membership.rank_order import order_workers
 from exactring.cluster.control.membership.restore import FetchPlanner, Source
 from exactring.cluster.control.roster import Worker
 from exactring.job.layout import CHUNK_VALUE_COUNT, STATE_BYTES_PER_VALUE
@@ -28,6 +29,7 @@ from exactring.job.layout import CHUNK_VALUE_COUNT, STATE_BYTES_PER_VALUE
 BASE_TIMEOUT_FACTOR = 12
 MIN_PREFETCH_BYTES_PER_S = 2_000_000
 CONNECT_TIMEOUT_FACTOR = 2  # link timeouts, after which the next generation opens its own links
+MAX_EARLY_CONNECTION_COUNT = 2048  # of all joiners together, for their first pages
 
 
 class Preparation:
@@ -46,7 +48,7 @@ class Preparation:
         self._context, self._generation, self._number = context, generation, number
         self.joiners, self.is_postponed = joiners, is_postponed
         staying = [w for w in generation.workers if w not in generation.departing_workers]
-        workers = sorted([*staying, *joiners], key=_get_sort_key)
+        workers = order_workers([*staying, *joiners], generation.machine_names)
         current_chunks = dict(zip(generation.workers, generation.held_chunks, strict=True))
         in_memory = [frozenset(current_chunks.get(worker, ())) for worker in workers]
         members = describe_members(workers)
@@ -65,7 +67,7 @@ class Preparation:
             slice_sizes=[],
         )
         self.is_connecting = False  # the probation and the first rounds of the prefetch are over
-        self._probed_members = _choose_probed_members(staying, joiners)
+        self._probed_members = _choose_probed_members(sorted(staying, key=_get_sort_key), joiners)
         self._reports: dict[Worker, protocol.Prepared] = {}
         self._pending: set[Worker] = set()
         self._started_at_s = context.now_s
@@ -161,6 +163,8 @@ class Preparation:
                 probed_addresses[joiner].append(joiner.address)
             for member in members:
                 probed_addresses.setdefault(member, []).append(joiner.address)
+        is_few = len(self.joiners) * len(generation.workers) <= MAX_EARLY_CONNECTION_COUNT
+        addresses = tuple(worker.address for worker in generation.workers if is_few)
         largest_count, first_chunk = 0, context.layout.dense_chunk_count
         for (worker, chunks), present in zip(self.held_chunks.items(), in_memory, strict=True):
             gained = [chunk for chunk in chunks if chunk >= first_chunk and chunk not in present]
@@ -170,7 +174,7 @@ class Preparation:
             probation = None
             if worker not in generation.ranks:
                 probation = protocol.Probation(
-                    plan, chunks, len(self.held_chunks), generation.retention
+                    plan, chunks, len(self.held_chunks), generation.retention, addresses
                 )
             request = protocol.Prepare(
                 generation=generation.number,

@@ -6,6 +6,7 @@ import resource
 import shutil
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 
 import numpy as np
 
@@ -19,6 +20,7 @@ from exactring.job.layout import STATE_BYTES_PER_VALUE, Layout
 from exactring.kernels.backend import run_known_answer_test
 from exactring.storage.commit_record import Retention
 from exactring.system import failpoints
+from exactring.system.background import start_daemon_call
 from exactring.system.files import write_durably
 from exactring.transport.endpoint import open_request_connection
 
@@ -65,6 +67,8 @@ def run_probation(
     if isinstance(source, PagePrefetcher):
         with _name_check("data"), resources.watchdog.declare_wait("pages"):
             source.open_cache(peer_addresses, resources.tls)
+        addresses = probation.member_addresses
+        start_daemon_call(partial(source.open_connections, addresses, resources.tls), "pages")
     with _name_check("memory"):
         np.empty(state_bytes + _STEP_MEMORY_BYTES, np.uint8)  # a save copies the state
 

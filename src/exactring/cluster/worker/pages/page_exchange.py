@@ -107,30 +107,32 @@ class PageExchange:
         process_count = sum(item.host == peers.members[peers.rank].host for item in peers.members)
         cache.set_share(np.flatnonzero(self.owners == 0).tolist(), spare_shards, process_count)
 
-    def fill_rows(self, table: PageTable, rows: Int64Array) -> None:
-        """Fill the ascending rows of table with verified pages.
+    def fill_rows(
+        self, table: PageTable, rows: Int64Array, executor: Executor | None = None
+    ) -> None:
+        """Fill the ascending rows of table with verified pages. executor sends the first requests.
 
         Raises StoreUnavailableError if no machine has a page and the store does not answer.
         """
-        if self._has_recent_locations():  # else each call would ask all machines for lost shards
+        if self._has_recent_locations():
             self._wait_for_downloads(table.page_numbers[rows])
-            if self._is_uncached.mean() <= MAX_LAZY_UNCACHED_SHARE:  # more are being downloaded
-                rows = self._read_uncached_rows(table, rows)
-        rows = self._read_from_sources(table, rows, self._sources)
+        rows = self._read_from_sources(table, rows, self._sources, executor)
+        if self._is_uncached.mean() <= MAX_LAZY_UNCACHED_SHARE:  # their owners still lack them
+            rows = self._read_uncached_rows(table, rows)
         if len(rows):  # a joiner's shards are still with their previous owners
             rows = self._read_from_sources(table, rows, self.second_owners)
         if len(rows):
             self.locate_shards()
             self._wait_for_downloads(table.page_numbers[rows])
+            rows = self._read_uncached_rows(table, rows)
             rows = self._read_from_sources(table, rows, self._sources)
-        rows = self._read_uncached_rows(table, rows)
         groups = [rows[part] for _, part in self.cache.split_pages(table.page_numbers[rows])]
         list(self._executor.map(partial(self._load_rows, table), groups))
 
     def split_by_source(self, table: PageTable, rows: Int64Array, count: int) -> list[Int64Array]:
-        """Cut rows into count parts, which together need no more requests than rows does."""
+        """Cut rows into up to count parts, which together need no more requests than rows does."""
         sources = self._sources[table.page_numbers[rows] // self.cache.shard_page_count]
-        return [rows.compress(sources % count == index) for index in range(count)]
+        return [rows.compress(sources % count == index) for index in np.unique(sources % count)]
 
     def locate_shards(self) -> list[set[int]]:
         """Ask which shards each machine has, and choose their sources again."""
@@ -145,8 +147,12 @@ class PageExchange:
         return inventories
 
     def find_uncached_share(self) -> float:
-        """Return the share of all shards that no machine had a few seconds ago."""
-        if not self._has_recent_locations():
+        """Return the share of all shards that no machine has.
+
+        A small share is not checked again: fill_rows notices a further loss.
+        """
+        is_small = self._is_uncached.mean() <= MAX_LAZY_UNCACHED_SHARE
+        if not (math.isfinite(self._located_at_s) if is_small else self._has_recent_locations()):
             self.locate_shards()
         return float(self._is_uncached.mean())
 
@@ -192,14 +198,18 @@ class PageExchange:
         return time.monotonic() < self._located_at_s + _LOCATION_LIFETIME_S
 
     def _read_from_sources(
-        self, table: PageTable, rows: Int64Array, shard_sources: Int64Array
+        self,
+        table: PageTable,
+        rows: Int64Array,
+        shard_sources: Int64Array,
+        executor: Executor | None = None,
     ) -> Int64Array:
         """Return the rows that are left. shard_sources has a machine index for each shard."""
         sources = shard_sources[table.page_numbers[rows] // self.cache.shard_page_count]
         order = np.argsort(sources, kind="stable")
         starts = np.flatnonzero(np.diff(sources[order], prepend=_NO_SOURCE - 1))
         groups = np.split(rows[order], starts[1:])
-        results = self._executor.map(
+        results = (executor or self._executor).map(
             partial(self._read_cached_rows, table), sources[order[starts]].tolist(), groups
         )
         return np.sort(np.concatenate([_NO_ROWS, *results]))

@@ -1,11 +1,12 @@
 """Fetching the pages of a worker's coming slices, so that no step waits for another machine."""
 
 import copy
+import itertools
 import logging
 import threading
 import time
-from collections.abc import Callable, Sequence
-from concurrent.futures import Future, ThreadPoolExecutor
+from collections.abc import Callable, Iterator, Sequence
+from concurrent.futures import Executor, Future, ThreadPoolExecutor
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
@@ -17,8 +18,10 @@ from exactring.cluster.worker.pages.page_exchange import PageExchange, Peers
 from exactring.cluster.worker.pages.page_requests import Address, PageClient, serve_requests
 from exactring.cluster.worker.pages.page_windows import (
     Extent,
+    Move,
     Window,
     allocate_window,
+    apply_move,
     copy_known_pages,
     is_bulk_slice,
     plan_first_fetch,
@@ -27,7 +30,9 @@ from exactring.cluster.worker.pages.page_windows import (
 from exactring.cluster.worker.pages.shard_refill import RETRY_INTERVAL_S, refill_cache
 from exactring.cluster.worker.pages.store_access import MAX_WITNESS_COUNT, StoreAccess
 from exactring.cluster.worker.pages.transfer_pacer import TransferPacer
+from exactring.datasets.dataset import PageTable
 from exactring.errors import ExactringError
+from exactring.job.arrays import Int64Array
 from exactring.job.spec import Job
 from exactring.numerics.sampling.schedule import Schedule
 from exactring.object_store import StoreUnavailableError
@@ -37,9 +42,11 @@ from exactring.transport.connection import Connection
 from exactring.transport.endpoint import TlsContexts
 
 _REQUEST_THREAD_COUNT = 8
+# More answers at once would queue ahead of a step's frames, and preempt its compute threads.
+_PACED_REQUEST_THREAD_COUNT = 2
 _CANCELLATION_POLL_INTERVAL_S = 0.1
 _OPEN_TIMEOUT_S = 10.0
-_PERMIT_TIMEOUT_S = 1.0
+_PERMIT_TIMEOUT_S = 2.0
 _MAX_PART_COUNT = 64
 _DIAGNOSIS_LIFETIME_S = 15.0  # it is repeated while the problem lasts
 
@@ -65,6 +72,7 @@ class _Generation:
         self.fetch_threads = ThreadPoolExecutor(3, "windows")
         # Those of an earlier generation may wait for a lost peer.
         self._request_threads = ThreadPoolExecutor(_REQUEST_THREAD_COUNT, "pages")
+        self.paced_threads = ThreadPoolExecutor(_PACED_REQUEST_THREAD_COUNT, "pages")
         self.store_error: str | None = None  # with which the last attempt to fetch failed
         self.store_problem: str | None = None
         self.diagnosed_at_s = 0.0
@@ -77,8 +85,8 @@ class _Generation:
 
     def close(self) -> None:
         """End the idle threads. A reference cycle would keep them until a full collection."""
-        self.fetch_threads.shutdown(wait=False)
-        self._request_threads.shutdown(wait=False)
+        for executor in self.fetch_threads, self._request_threads, self.paced_threads:
+            executor.shutdown(wait=False)
 
     def retry_until_available(self, call: Callable[[], Result]) -> Result:
         while True:
@@ -116,6 +124,8 @@ class _Fetch(NamedTuple):
     extent: Extent
     future: Future[Window]
     permits: threading.Semaphore  # each lets a paced fetch request one part of its pages
+    is_detached: threading.Event  # a step may be waiting for it
+    finished_parts: list[tuple[PageTable, Int64Array]]  # the window's table, and filled rows
 
 
 class _Stream:
@@ -123,7 +133,10 @@ class _Stream:
 
     def __init__(self) -> None:
         self.windows: list[Window] = []  # in the order of their steps
+        self.previous_window: Window | None = None  # a failure repeats the steps in flight
         self.prefetch: _Fetch | None = None
+        self.interrupted_fetch: _Fetch | None = None  # the prefetch of an earlier generation
+        self.move: Move | None = None  # the last one that this generation has announced
 
     def find_window(self, step: int, positions: range) -> Window | None:
         return next((w for w in self.windows if w.extent.has_slice(step, positions)), None)
@@ -135,8 +148,38 @@ class _Stream:
     def detach_prefetch(self) -> None:
         """Forget the prefetch, and let it finish without pacing."""
         if fetch := self.prefetch:
+            fetch.is_detached.set()
             fetch.permits.release(_MAX_PART_COUNT)
         self.prefetch = None
+
+    def begin_generation(self) -> None:
+        """Keep all pages that the repeated steps and the next prefetch can use."""
+        previous, starts = self.previous_window, [x.extent.steps.start for x in self.windows[:1]]
+        if previous and starts == [previous.extent.steps.stop]:
+            self.windows = [previous, *self.windows]
+        self.interrupted_fetch = self.prefetch or self.interrupted_fetch
+        self.previous_window = self.move = None
+        self.detach_prefetch()
+
+    def drop_windows(self, step: int) -> None:
+        """Drop the windows that end before step."""
+        while self.windows and self.windows[0].extent.steps.stop <= step:
+            self.previous_window = self.windows.pop(0)
+
+    def take_known_pages(self, steps: range) -> Iterator[PageTable]:
+        """Return the pages that have arrived for steps. The iterator copies some of them."""
+
+        def overlaps_steps(extent: Extent) -> bool:
+            return extent.steps.start < steps.stop and steps.start < extent.steps.stop
+
+        tables = [window.table for window in self.windows if overlaps_steps(window.extent)]
+        fetch, parts = self.interrupted_fetch, []
+        if fetch and overlaps_steps(fetch.extent):
+            parts = [*fetch.finished_parts]
+        if fetch and fetch.extent.steps.stop <= steps.stop:
+            self.interrupted_fetch = None
+        copies = (PageTable(x.page_numbers[rows], x.pages[rows]) for x, rows in parts)
+        return itertools.chain(tables, copies)
 
     def add_window(self, window: Window) -> None:
         """Replace the window that it widens, or append it."""
@@ -168,7 +211,7 @@ class PagePrefetcher:
         self._client: PageClient | None = None
         self._generation: _Generation | None = None
         self._refill_due_at_s, self._pacer = 0.0, TransferPacer()
-        self._window_lock = threading.Lock()
+        self._window_lock, self._has_read_slice = threading.Lock(), False
         self._streams = {True: _Stream(), False: _Stream()}  # for own slices, and for checked ones
 
     @property
@@ -196,25 +239,41 @@ class PagePrefetcher:
                 raise ExactringError(problem)
             self._access.open_cache(client, peer_addresses)
 
+    def open_connections(self, addresses: Sequence[Address], tls: TlsContexts | None) -> None:
+        """Set up a joiner's first fetch, for which all steps will wait (journal/held-joins.md)."""
+        client = self._get_client(tls)
+
+        def connect_peer(address: Address) -> None:
+            with suppress(OSError):
+                client.list_shards(address)
+
+        self._access.create_clients()
+        with ThreadPoolExecutor(_REQUEST_THREAD_COUNT, "pages") as executor:
+            list(executor.map(connect_peer, addresses))
+
     def begin_generation(self, peers: Peers, refill_delay_s: float = 0.0) -> None:
         """Use peers from now on. The windows stay, since their pages are verified.
 
-        Shards move only after refill_delay_s, which a further generation does not extend.
+        Shards move only after refill_delay_s, which a further generation does not extend. The
+        downloads of a cold start continue at once. A worker that has read a slice, or whose first
+        generation has a refill_delay_s, is past the cold start, and waits for no delayed download.
         """
+        if refill_delay_s and (self._has_read_slice or self._generation is None):
+            self._access.end_cold_start()
         if (now_s := time.monotonic()) >= self._refill_due_at_s:
             self._refill_due_at_s = now_s + refill_delay_s
         delay_s = min(refill_delay_s, self._refill_due_at_s - now_s)
+        delay_s = 0.0 if self._pacer.urgent_shards else delay_s
         client, previous = self._get_client(peers.tls), self._generation
         self._generation = _Generation(peers, self._access, client, delay_s, self._pacer)
         if previous:
             previous.close()
         for stream in self._streams.values():
-            stream.detach_prefetch()
+            stream.begin_generation()
 
     def discard_memory(self) -> None:
         """Between generations, drop the pages and their hashes, which may have a flipped bit."""
-        for stream in self._streams.values():
-            stream.windows = []
+        self._streams = {True: _Stream(), False: _Stream()}
         self._access.reload_page_hashes()
 
     def request_slice(self, step: int, cursor: int, positions: range, is_own: bool) -> None:
@@ -222,7 +281,7 @@ class PagePrefetcher:
         stream = self._streams[is_own]
         with self._window_lock:
             if not any(item.find_window(step, positions) for item in (stream, self._streams[True])):
-                steps = range(step, self._job.steps + 1)
+                steps = range(step, (self._job.steps if step > 1 else step) + 1)  # 1 may be cold
                 stream.prefetch = self._restart_stream(stream, steps, cursor, positions)
 
     def wait_for_slice(
@@ -256,15 +315,21 @@ class PagePrefetcher:
                 last_step = self._job.steps if stream.windows else step
                 fetch = self._restart_stream(stream, range(step, last_step + 1), cursor, positions)
                 stream.add_window(window := self._generation.wait_for_result(fetch.future))
-            stream.windows = [item for item in stream.windows if item.extent.steps.stop > step]
+            self._has_read_slice = True
+            stream.drop_windows(step)
             if not (stream.windows and stream.windows[0].extent.steps.start <= step + 1):
                 stream.windows = [window]
             if stream.prefetch is None:
                 extent = plan_prefetch(stream.windows, step, positions, batch_size, self._job.steps)
-                if extent:
-                    part_count = min(max(1, extent.steps.start - step), _MAX_PART_COUNT)
+                move = stream.move if stream.move and stream.move.first_step > step else None
+                if extent and (extent := apply_move(extent, move)).positions:
+                    # The last step before the window is left free, for a slow machine's answer.
+                    part_count = min(max(1, extent.steps.start - step - 1), len(extent.steps))
                     stream.prefetch = self._start_fetch(extent, part_count if is_bulk else None)
             return window
+
+    def announce_slice(self, first_step: int, positions: range, is_own: bool) -> None:
+        self._streams[is_own].move = Move(first_step, positions)
 
     def notify_idle_network(self) -> None:
         """Let each paced prefetch request its next part. Any thread may call it, once a step."""
@@ -294,25 +359,33 @@ class PagePrefetcher:
     def _start_fetch(self, extent: Extent, part_count: int | None = None) -> _Fetch:
         """With a part_count, the fetch is paced: each part waits for notify_idle_network."""
         generation, steps = self._generation, extent.steps
-        permits = threading.Semaphore(part_count is None)
+        permits, is_detached = threading.Semaphore(part_count is None), threading.Event()
         assert generation is not None
-        windows = [window for stream in self._streams.values() for window in stream.windows]
-        known = [window for window in windows if steps.start in window.extent.steps]
+        known = itertools.chain(*(x.take_known_pages(steps) for x in self._streams.values()))
+        finished_parts: list[tuple[PageTable, Int64Array]] = []
+
+        def wait_for_permit() -> Executor | None:
+            """A part whose permit is already there is late, and so uses all request threads."""
+            if permits.acquire(blocking=False):
+                return None
+            permits.acquire(timeout=_PERMIT_TIMEOUT_S)
+            return None if is_detached.is_set() else generation.paced_threads
 
         def fetch_window() -> Window:
-            exchange = generation.exchange.result()
-            permits.acquire(timeout=_PERMIT_TIMEOUT_S)
+            exchange, executor = generation.exchange.result(), wait_for_permit()
             window = allocate_window(self._schedule, exchange.cache, extent)
             table, step_count = window.table, len(window.extent.steps)
             parts = exchange.split_by_source(table, copy_known_pages(table, known), part_count or 1)
             for index, rows in enumerate(parts):
-                if index:
-                    permits.acquire(timeout=_PERMIT_TIMEOUT_S)
+                executor = wait_for_permit() if index else executor
+                fill_rows = partial(exchange.fill_rows, table, rows, executor)
                 with tracing.trace_block("pages", step_count=step_count, page_count=len(rows)):
-                    generation.retry_until_available(partial(exchange.fill_rows, table, rows))
+                    generation.retry_until_available(fill_rows)
+                finished_parts.append((table, rows))
             return window
 
-        return _Fetch(extent, generation.fetch_threads.submit(fetch_window), permits)
+        future = generation.fetch_threads.submit(fetch_window)
+        return _Fetch(extent, future, permits, is_detached, finished_parts)
 
     def _get_client(self, tls: TlsContexts | None) -> PageClient:
         self._client = self._client or PageClient(tls)

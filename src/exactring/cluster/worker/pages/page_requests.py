@@ -1,10 +1,11 @@
 """Both ends of the requests between machines about a dataset in an object store."""
 
+import socket
 import ssl
 import threading
 import time
-from collections.abc import Callable, Collection
-from contextlib import suppress
+from collections.abc import Callable, Collection, Iterator
+from contextlib import contextmanager, suppress
 from typing import NoReturn
 
 import numpy as np
@@ -44,9 +45,18 @@ def serve_requests(
             frames = _answer_request(request, cache, check_store)
         except ExactringError as error:  # the requester then asks the store, and sees the cause
             raise ConnectionError(str(error)) from error
-        for frame in frames:
-            connection.send_frame(frame)
+        with _cork_socket(connection):
+            for frame in frames:
+                connection.send_frame(frame)
         request = receive_request(connection)
+
+
+@contextmanager
+def _cork_socket(connection: Connection) -> Iterator[None]:
+    """Without it, each frame length and TLS record is a packet, and wakes the receiver."""
+    connection.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, True)
+    yield  # after an error, the connection is closed
+    connection.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, False)
 
 
 def _answer_request(
@@ -126,7 +136,8 @@ class PageClient:
             is_kept = False
             try:
                 connection.socket.settimeout(timeout_s)
-                send_request(connection, request)
+                with _cork_socket(connection):
+                    send_request(connection, request)
                 frames = [connection.receive_frame(size) for size in max_frame_sizes]
                 with self._lock:
                     connections = self._idle_connections.setdefault(address, [])

@@ -4,11 +4,11 @@ The samples of all steps are known in advance, but a worker's positions in the b
 measured speeds. So a window has the pages of some steps at the current positions plus a margin,
 and is widened in the background when the slice comes close to its edge.
 
-The margin of a *bulk* slice would take much of the network. Its windows have none, and each step
-fetches the pages that its window lacks (journal/bulk-pages.md).
+The margin of a *bulk* slice would take much of the network. Its windows have none: its moves are
+announced, and a step fetches any pages that its window still lacks (journal/bulk-pages.md).
 """
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -21,7 +21,7 @@ from exactring.kernels.task_queue import NO_THREAD_STATE
 from exactring.numerics.sampling.schedule import Schedule
 
 # A window costs one request to each machine, so it should last many steps. A longer one would
-# fetch more pages that the slice has left by then. Up to three are in memory.
+# fetch more pages that the slice has left by then. Up to four are in memory.
 MAX_WINDOW_BYTES = 32 << 20
 _MAX_WINDOW_STEP_COUNT = 64
 _BULK_WINDOW_STEP_COUNT = 4
@@ -43,6 +43,13 @@ class Extent(NamedTuple):
     def count_common_positions(self, positions: range) -> int:
         own = self.positions
         return len(range(max(own.start, positions.start), min(own.stop, positions.stop)))
+
+
+class Move(NamedTuple):
+    """The announcement that a slice has positions from first_step on."""
+
+    first_step: int
+    positions: range
 
 
 class Window(NamedTuple):
@@ -92,11 +99,13 @@ def plan_prefetch(
 ) -> Extent | None:
     """Return what to fetch next, if anything. windows are in order, and start by step + 1."""
     steps, cursor = windows[-1].extent.steps, windows[-1].next_cursors[-1]
-    if is_bulk_slice(positions, batch_size):  # it is fetched during the steps of the last window
+    if is_bulk_slice(positions, batch_size):  # it is fetched during the lead_count steps before it
+        lead_count = steps.stop - step
         next_steps = range(steps.stop, last_step + 1)[
-            : min(len(steps) + 1, _BULK_WINDOW_STEP_COUNT)
+            : min(lead_count + 1, _BULK_WINDOW_STEP_COUNT)
         ]
-        return Extent(next_steps, cursor, positions) if next_steps and step >= steps.start else None
+        is_due = next_steps and lead_count <= _BULK_WINDOW_STEP_COUNT
+        return Extent(next_steps, cursor, positions) if is_due else None
     widened, required = add_margin(positions, batch_size), add_margin(positions, batch_size, 0.5)
     for window in windows:
         extent, first_step = window.extent, max(step + 1, window.extent.steps.start)
@@ -109,6 +118,15 @@ def plan_prefetch(
     step_count = min(_WINDOW_GROWTH * max(len(steps), len(windows)), _MAX_WINDOW_STEP_COUNT)
     next_steps = range(steps.stop, min(steps.stop + step_count, last_step + 1))
     return Extent(next_steps, cursor, widened)
+
+
+def apply_move(extent: Extent, move: Move | None) -> Extent:
+    """Return extent up to the move, or with its positions if the move does not follow its start."""
+    if move is None or move.first_step >= extent.steps.stop:
+        return extent
+    if move.first_step <= extent.steps.start:
+        return extent._replace(positions=move.positions)
+    return extent._replace(steps=range(extent.steps.start, move.first_step))
 
 
 def allocate_window(schedule: Schedule, cache: ShardCache, extent: Extent) -> Window:
@@ -127,10 +145,10 @@ def allocate_window(schedule: Schedule, cache: ShardCache, extent: Extent) -> Wi
     return Window(extent._replace(steps=extent.steps[: len(page_lists)]), cursors[1:], table, cache)
 
 
-def copy_known_pages(table: PageTable, windows: Sequence[Window]) -> Int64Array:
-    """Fill table from windows, and return the rows that are left."""
+def copy_known_pages(table: PageTable, known_tables: Iterable[PageTable]) -> Int64Array:
+    """Fill table from known_tables, of which none is empty, and return the rows that are left."""
     rows = np.arange(len(table.page_numbers))
-    for page_numbers, pages in (window.table for window in windows):
+    for page_numbers, pages in known_tables:
         needed = table.page_numbers[rows]
         indices = np.minimum(page_numbers.searchsorted(needed), len(page_numbers) - 1)
         is_known = page_numbers[indices] == needed

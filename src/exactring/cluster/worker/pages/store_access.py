@@ -20,7 +20,7 @@ from exactring.datasets.shard_cache import (
 )
 from exactring.errors import ExactringError, InputError
 from exactring.object_store import StoreUnavailableError
-from exactring.object_store.client import PROBE_LIMITS
+from exactring.object_store.client import PROBE_LIMITS, READ_LIMITS, open_client
 
 _PROBE_INTERVAL_S = 0.5  # for which the result of a probe is reused
 _COMPARISON_COUNT = 3  # so that throttling, or the end of an outage, blames nobody
@@ -41,6 +41,16 @@ class StoreAccess:
         self._probe_due_at_s = 0.0
         # Of all generations, so that caches that are too small delay only the first one.
         self.lowest_uncached_share, self.progressed_at_s = math.inf, 0.0
+
+    def end_cold_start(self) -> None:
+        """From now on, no fetch waits for the downloads of uncached shards."""
+        self.lowest_uncached_share, self.progressed_at_s = 0.0, -math.inf
+
+    def create_clients(self) -> None:
+        """This holds the GIL for 0.3 s or more. A read reports any error."""
+        for limits in PROBE_LIMITS, READ_LIMITS:
+            with suppress(ExactringError), open_client(str(self._location), limits):
+                pass
 
     def check_store(self) -> None:
         """Raise StoreUnavailableError, or InputError for a missing or cut dataset.

@@ -1,6 +1,8 @@
 """Loading chunks from peers, disks and bundles, for a generation or for a repair."""
 
 import contextlib
+import threading
+import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 
@@ -13,7 +15,7 @@ from exactring.cluster.network.chunk_transfer import (
     request_chunks,
 )
 from exactring.cluster.protocol import CopyChunks, Fetch, Plan, Start
-from exactring.cluster.worker.cancellation import Cancellation
+from exactring.cluster.worker.cancellation import Cancellation, CancelledError
 from exactring.cluster.worker.resources import Resources
 from exactring.cluster.worker.state.prefetch import MAX_PARALLEL_FETCHES, ChunkStream, Prefetch
 from exactring.errors import ExactringError, InputError
@@ -51,13 +53,10 @@ class ChunkLoader:
         self._resources, self._start, self._plan = resources, start, plan
         self._cancellation = cancellation
 
-    def load_chunks(
-        self, layout: Layout, held_state: HeldState, loaded_chunks: set[int], prefetch: Prefetch
+    def load_prefetched_chunks(
+        self, held_state: HeldState, loaded_chunks: set[int], prefetch: Prefetch
     ) -> None:
-        """Perform the generation's fetches, adding each chunk to loaded_chunks as it arrives.
-
-        A chunk that prefetch has needs only its latest changes. This closes prefetch.
-        """
+        """Load the chunks of prefetch, which need only their latest changes."""
         # A quarantined holder keeps its connections, but never reaches this generation.
         fetches, addresses = self._start.fetches, {(m.host, m.port) for m in self._plan.members}
         streams = [stream for stream in prefetch.list_streams() if stream.address in addresses]
@@ -70,6 +69,12 @@ class ChunkLoader:
                 held_state.load_chunk(chunk, state)
                 loaded_chunks.add(chunk)
                 self._resources.watchdog.count_progress()
+
+        with ThreadPoolExecutor(MAX_PARALLEL_FETCHES, "fetch") as executor:
+            list(executor.map(finish_stream, streams))
+
+    def load_chunks(self, layout: Layout, held_state: HeldState, loaded_chunks: set[int]) -> None:
+        """Fetch the other chunks, adding each to loaded_chunks as it arrives."""
 
         def run_fetch(fetch: Fetch) -> None:
             if fetch.source == "memory":
@@ -94,9 +99,7 @@ class ChunkLoader:
                 raise ChunksUnavailableError("a source has no intact copy of some chunks")
 
         with ThreadPoolExecutor(MAX_PARALLEL_FETCHES, "fetch") as executor:
-            list(executor.map(finish_stream, streams))
-            prefetch.close()
-            futures = [executor.submit(run_fetch, fetch) for fetch in fetches]
+            futures = [executor.submit(run_fetch, fetch) for fetch in self._start.fetches]
         for future in futures:
             future.result()
 
@@ -152,12 +155,36 @@ class ChunkLoader:
                 connection.close()
 
 
-def copy_chunks(resources: Resources, request: CopyChunks) -> None:
+class CopyControl:
+    """What the leader says about one CopyChunks while it runs."""
+
+    def __init__(self) -> None:
+        self.pacing_ended, self.is_cancelled = threading.Event(), False
+
+    def end_pacing(self, is_cancelled: bool = False) -> None:
+        self.is_cancelled |= is_cancelled
+        self.pacing_ended.set()
+
+
+def copy_chunks(resources: Resources, request: CopyChunks, control: CopyControl) -> None:
     """Copy what can be copied. The coordinator sees what is still missing, and asks again."""
-    for step, fetch in request.fetches:
-        with contextlib.suppress(OSError, ExactringError):
-            copies = _fetch_copies(resources, step, fetch)
-            resources.history.checkpoints.write_chunks(step, copies)
+    chunk_count = sum(len(fetch.chunk_indices) for _, fetch in request.fetches)
+    interval_s, due_at_s = request.duration_s / max(1, chunk_count), time.monotonic()
+
+    def pace_copies(copies: Iterator[ChunkState]) -> Iterator[ChunkState]:
+        nonlocal due_at_s
+        for copy in copies:
+            control.pacing_ended.wait(due_at_s - time.monotonic())
+            if control.is_cancelled:
+                raise CancelledError
+            due_at_s += interval_s
+            yield copy
+
+    with contextlib.suppress(CancelledError):
+        for step, fetch in request.fetches:
+            with contextlib.suppress(OSError, ExactringError):
+                copies = pace_copies(_fetch_copies(resources, step, fetch))
+                resources.history.checkpoints.write_chunks(step, copies)
 
 
 def _fetch_copies(resources: Resources, step: int, fetch: Fetch) -> Iterator[ChunkState]:

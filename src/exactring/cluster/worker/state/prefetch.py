@@ -28,6 +28,8 @@ from exactring.transport.endpoint import open_request_connection
 MAX_PARALLEL_FETCHES = 4
 _CONVERGED_BYTE_COUNT = 4 << 20  # a round this small is not worth another one
 _MIN_ROUND_PAUSE_S = 0.1
+# In durations of a round. The pauses double up to the second, since a held join waits for long.
+_FIRST_PAUSE_FACTOR, _MAX_PAUSE_FACTOR = 0.5, 4.0
 _IDLE_TIMEOUT_FACTOR = 60  # failure timeouts after which a holder forgets a silent receiver
 
 
@@ -122,7 +124,7 @@ class Prefetch:
     ) -> None:
         """Copy fetches until stop_rounds. Call report_convergence once rounds stop shrinking."""
         self._streams = streams = [ChunkStream(layout, fetch) for fetch in fetches]
-        previous_byte_count, has_converged = math.inf, False
+        previous_byte_count, has_converged, pause_factor = math.inf, False, _FIRST_PAUSE_FACTOR
         with ThreadPoolExecutor(MAX_PARALLEL_FETCHES, "prefetch") as executor:
             while not self._is_stopped.is_set():
                 started_at_s = time.monotonic()
@@ -135,7 +137,8 @@ class Prefetch:
                     return
                 if has_converged:
                     duration_s = time.monotonic() - started_at_s
-                    self._is_stopped.wait(max(_MIN_ROUND_PAUSE_S, duration_s / 2))
+                    self._is_stopped.wait(max(_MIN_ROUND_PAUSE_S, pause_factor * duration_s))
+                    pause_factor = min(2 * pause_factor, _MAX_PAUSE_FACTOR)
                 previous_byte_count = byte_count
 
     def stop_rounds(self) -> None:

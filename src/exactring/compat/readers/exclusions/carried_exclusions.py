@@ -286,10 +286,7 @@ def _read_range(bounds: ColumnFilter, rules: ValueRules, mark: str) -> ValueRang
     try:
         return ValueRange(bounds, rules, FixedNotation(None, NumberFormat(mark)))
     except InputError as error:
-        raise InputError(
-            f"{error}. An earlier release compared this range as text; pass it to "
-            "--lift-exclusion, and the corrected one to --exclude-range"
-        ) from error
+        raise build_stored_range_error(error) from error
 
 
 def is_text_range(item: StoredExclusion, rules: ValueRules) -> bool:
@@ -395,3 +392,10 @@ def _parse_date_cells(column: Column) -> FloatArray:
             error.is_invalid = np.isin(np.arange(len(codes)), rows[error.is_invalid])
         raise
     return seconds
+
+
+def build_stored_range_error(error: InputError) -> InputError:
+    return InputError(
+        f"{error}. An earlier release compared this range as text; pass it to "
+        "--lift-exclusion, and the corrected one to --exclude-range"
+    )

@@ -59,7 +59,7 @@ from exactring.datasets.stored_exclusions import (
 )
 from exactring.engines.parallel import OrderedPool
 from exactring.errors import InputError, MismatchError
-from exactring.ingest.keys.job_keys import open_excluded_records
+from exactring.ingest.keys.job_keys import check_key_column, open_excluded_records
 from exactring.ingest.keys.selected_records import SelectedRecords
 from exactring.ingest.options import ColumnFilter, normalize_name
 from exactring.ingest.sources.chunk import Column, Mask, convert_to_mask
@@ -152,7 +152,7 @@ def _format_exact_keys(column: Column, kind: ColumnKind) -> pa.Array:
     keys = (encoded.texts if is_float else encoded.get_keys()).take(encoded.codes)
     if kind == "text":
         return keys
-    # This refuses a doubtful notation, and finds the missing values. Other cells stay texts.
+    # This refuses an ambiguous notation, and finds the missing values. Other cells stay texts.
     rows = np.flatnonzero(match_pattern(encoded.get_keys(), r"^-?\d+(\.\d+)?$")[encoded.codes])
     is_missing = np.zeros(len(keys), np.bool_)
     if len(rows) > 0:
@@ -193,12 +193,8 @@ def find_matching_records(
     """
     manifest = read_manifest(directory)
     key_columns, rules = manifest.key_columns, _get_stored_rules(manifest)
+    check_key_column(directory, manifest, column_filter)
     names, name = [column.name for column in key_columns], normalize_name(column_filter.column)
-    if name not in names:
-        raise InputError(
-            f"an exclusion names column {column_filter.column!r}, but the key columns of "
-            f"{directory} are {names}; run `prepare` with --key {column_filter.column}"
-        )
     path = directory / get_keys_name(names.index(name))
     records = SelectedRecords(manifest.record_count)
     # A job may repeat last week's exclusions, whose keys this week's dataset no longer has. No

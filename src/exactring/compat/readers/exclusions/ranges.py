@@ -22,6 +22,7 @@ from exactring.compat.readers.version_rules import (
 )
 from exactring.datasets.manifest import ColumnKind, ValueRules
 from exactring.errors import InputError
+from exactring.ingest.keys.ranges import build_code_pattern
 from exactring.ingest.options import ColumnFilter, normalize_name
 from exactring.ingest.sources.chunk import Column, Mask, convert_to_mask
 from exactring.ingest.values.dates import (
@@ -123,7 +124,7 @@ class ValueRange:
         is_date = match_pattern(column.cells, date_pattern).any()
         if notation.kind == "date" or (is_date and not any(map(_SORTABLE_CODE.fullmatch, texts))):
             raise InputError(f"{self._start}; write both as ISO dates, like 2020-01-31")
-        if notation.kind == "number" and _build_code_pattern(texts) is None:
+        if notation.kind == "number" and build_code_pattern(texts) is None:
             raise InputError(f"{self._start}; write both as plain numbers, like 1500 or 0.25")
         return "text", texts
 
@@ -132,7 +133,7 @@ class ValueRange:
         if match_pattern(build_text_array(ends), rf"^{AFFIX}\d").any():
             keys = encode_keys(column)
             is_ordered = match_pattern(keys.get_keys(), rf"{_NUMBER}|^\d{{4}}-\d\d-\d\d")
-            if code_pattern := _build_code_pattern(ends):
+            if code_pattern := build_code_pattern(ends):
                 if column.notation.get_kind(column.name) == "number":
                     is_ordered = convert_to_mask(keys.texts.is_valid())
                 is_ordered = is_ordered & ~match_pattern(keys.texts, code_pattern)
@@ -160,17 +161,6 @@ def _convert_period(
         return str(first), str(first)
     first = first.astype("datetime64[D]")
     return str(first), str(first + np.timedelta64(count_period_days(text, start, formats) - 1, "D"))
-
-
-def _build_code_pattern(ends: list[str]) -> str | None:
-    """For ends like 100A and 120A, match the keys whose order as text is that of their numbers.
-
-    Return None for other ends, and for magnitudes like 100K.
-    """
-    are_codes = all(re.fullmatch(r"[0-9]+[A-Z]", end) for end in ends)
-    if not are_codes or len(set(map(len, ends))) > 1 or all(end[-1] in "KMB" for end in ends):
-        return None
-    return rf"^\d{{{len(ends[0]) - 1}}}[A-Z]*$"
 
 
 def _compare_instants(column: Column, name: str, end: str) -> Mask:

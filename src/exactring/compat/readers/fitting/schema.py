@@ -24,7 +24,8 @@ from exactring.ingest.features import FeatureParser
 from exactring.ingest.fit.inference import KindProfiles
 from exactring.ingest.fit.vocabularies.key_counts import KeyCounter
 from exactring.ingest.options import normalize_name
-from exactring.ingest.sources.arrow_types import has_text_type
+from exactring.ingest.plan.kinds import list_row_number_names, warn_of_categories
+from exactring.ingest.plan.sampling import FirstValues
 from exactring.ingest.sources.chunk import CellError, Chunk, Column, convert_to_numpy
 from exactring.ingest.sources.request import build_missing_column_error, is_index_name
 from exactring.ingest.values.dates import (
@@ -37,32 +38,22 @@ from exactring.ingest.values.text import (
     build_text_array,
     encode_texts,
     get_text_rules,
-    parse_texts,
 )
 
 INFERENCE_ROW_COUNT = 1024
-# What reset_index() and its like call a row index. Only distinct integers make it one.
-_ROW_NUMBER_NAMES = "index", "level_0", "row_nr"
-# What DuckDB and Spark call an unnamed column. In a file without a header, all have such names.
+# Unlike the pattern of reader 5, it also matches digits outside ASCII.
 _GENERATED_NAME = re.compile(r"column\d+|_c\d+")
 _MIN_ROW_NUMBER_COUNT = 16
 
 
-class _Sample:
+class _Sample(FirstValues):
     """What the first rows show of a column."""
 
-    def __init__(self) -> None:
-        self.texts: set[str] = set()  # if they have none: the column's first value
-        self.missing_spellings: set[str] = set()
-        self.row_count = 0
+    row_count = 0
 
     def add_column(self, column: Column) -> None:
-        texts = parse_texts(column)
-        self.texts.update(texts.drop_null().to_pylist())
-        self.row_count += len(texts)
-        if has_text_type(column.cells):
-            spellings = column.cells.filter(texts.is_null()).to_pylist()
-            self.missing_spellings.update((text or "").strip() for text in spellings)
+        self.add_head(column)
+        self.row_count += len(column.cells)
 
 
 class Schema:
@@ -133,17 +124,8 @@ class Schema:
             warn(f"column {self.spellings[name]!r} {problem} and is ignored")
         for name in (name for name in self._inferred_names if self.features[name] == "text"):
             profiles = self._surveys.get(name, self._head)
-            counts = profiles.get_counts(name)
-            if profiles.has_codes(name) and counts["number"] == counts["all"]:
-                warn(
-                    f"column {self.spellings[name]!r} has leading zeros or over 15 digits and is "
-                    "read as categories; pass --numeric COLUMN if it holds amounts"
-                )
-            if len(spellings := sorted(self._samples[name].missing_spellings)) > 1:
-                warn(
-                    f"column {self.spellings[name]!r} has {spellings}, which are all read as "
-                    "missing; pass --literal-value VALUE for one that is a category"
-                )
+            spellings = sorted(self._samples[name].missing_spellings)
+            warn_of_categories(f"column {self.spellings[name]!r}", profiles, name, spellings, warn)
 
     def _build_profiles(self, names: list[str]) -> KindProfiles:
         return KindProfiles(names, self._rules, get_inference_rules(self._data.reader_version))
@@ -158,7 +140,7 @@ class Schema:
         features: dict[str, ColumnKind] = {normalize_name(n): "text" for n in options.categorical}
         for name in map(normalize_name, options.numeric):
             features[name] = "date" if profiles[name].infer_kind(name, True) == "date" else "number"
-        index_names = _list_row_number_names(self.spellings)
+        index_names = list_row_number_names(self.spellings, _GENERATED_NAME)
         self._inferred_names = {
             name
             for name, sample in self._samples.items()
@@ -196,7 +178,7 @@ class Schema:
         if self._data.has_exact_keys or name in self._compared_names:
             is_identifier = kind == "date" and not self._has_readable_dates(name)
         # A key that only resembles a date keeps its text. A range still compares it as one.
-        is_identifier |= self._data.reader_version > 2 and profiles.is_doubtful_date(name)
+        is_identifier |= self._data.reader_version > 2 and profiles.is_ambiguous_date(name)
         return "text" if is_identifier or profiles.has_durations(name) else kind
 
     def _has_readable_dates(self, name: str) -> bool:
@@ -247,12 +229,6 @@ class Schema:
             np.repeat(np.arange(len(sizes), dtype=np.int32), sizes),
         )
         self._assign_kinds(is_final=not has_excluded_rows)
-
-
-def _list_row_number_names(column_names: Collection[str]) -> set[str]:
-    generated = list(filter(_GENERATED_NAME.fullmatch, column_names))
-    is_first_only = len(generated) == 1 and not re.search("[1-9]", generated[0])
-    return {*_ROW_NUMBER_NAMES, *(generated if is_first_only else ())}
 
 
 def _has_row_numbers(sample: _Sample) -> bool:

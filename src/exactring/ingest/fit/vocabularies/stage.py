@@ -5,7 +5,8 @@ input does not mention stays, because the input may hold only new records.
 """
 
 import dataclasses
-from collections.abc import Sequence
+import hashlib
+from collections.abc import Callable, Sequence
 from pathlib import Path
 
 import msgspec
@@ -31,7 +32,7 @@ from exactring.engines.task_files import (
 from exactring.engines.task_runner import Completed, Task, TaskRunner
 from exactring.ingest.distributions.calendar_ranges import are_period_keys
 from exactring.ingest.distributions.histograms import ColumnHistograms, select_key_counts
-from exactring.ingest.fit.columns import choose_vocabulary, encode_vocabulary
+from exactring.ingest.fit.columns import choose_vocabulary
 from exactring.ingest.fit.value_samples import list_column_groups
 from exactring.ingest.fit.vocabularies.key_counts import (
     CountedKeys,
@@ -50,13 +51,14 @@ from exactring.ingest.keys.accounting import Account
 from exactring.ingest.keys.erasure import find_erased_keys
 from exactring.ingest.keys.key_hashes import hash_keys
 from exactring.ingest.options import PrepareOptions
-from exactring.ingest.sources.lines import pack_texts, unpack_texts
+from exactring.ingest.sources.lines import encode_lines, pack_texts, unpack_texts
 from exactring.ingest.values.key_tables import KeyTable
-from exactring.job.arrays import Int64Array
+from exactring.job.arrays import Bytes, Int64Array
 from exactring.object_store.exclusive_upload import DirectoryUpload
-from exactring.system.files import write_durably
+from exactring.system.files import open_output, replace_durably
 
-_DOWNLOAD_THREAD_COUNT = 4
+_THREAD_COUNT = 4  # the other workers of the machine are idle during these tasks
+_HASHED_BLOCK_KEY_COUNT = 1 << 17
 
 
 @dataclasses.dataclass(frozen=True, kw_only=True)
@@ -97,7 +99,7 @@ def build_lookup_table(paths: Sequence[Path]) -> Vocabularies:
     def read_keys(index: int) -> pa.Array:
         return unpack_texts(*read_shared_entry(paths[index], f"keys-{index}"))
 
-    with OrderedPool(_DOWNLOAD_THREAD_COUNT) as pool:
+    with OrderedPool(_THREAD_COUNT) as pool:
         return Vocabularies(list(pool.map_items(read_keys, range(len(paths)))))
 
 
@@ -123,17 +125,35 @@ def _store_file(
 ) -> str:
     """Hashing the keys again is faster than passing their lines through a task's file."""
     name, keys = get_vocabulary_name(index), unpack_texts(*read_shared_entry(path, f"keys-{index}"))
-    written, content = encode_vocabulary(
-        column.name, keys if is_hashed else _hash_keys(column.name, keys)
-    )
+    blocks = list[Bytes]()
+    written = _encode_keys(column.name, keys, is_hashed, blocks.append)
     check_file_hash(path, written.vocabulary_hash, column.vocabulary_hash)
     if isinstance(target, DirectoryUpload):
         with create_task_directory() as directory:
-            (directory / name).write_bytes(content)
+            with open_output(directory / name, "xb") as file:
+                file.writelines(block.data for block in blocks)
             target.upload_task_file(directory / name)
     else:
-        write_durably(target / name, content)
+        with replace_durably(target / name) as file:
+            file.writelines(block.data for block in blocks)
     return name
+
+
+def _encode_keys(
+    name: str, keys: pa.Array, are_hashed: bool, add_block: Callable[[Bytes], None] = lambda _: None
+) -> CategoricalColumn:
+    """Return the column of the vocabulary keys. add_block receives its file in parts."""
+
+    def encode_block(start: int) -> Bytes:
+        block = keys.slice(start, _HASHED_BLOCK_KEY_COUNT)
+        return encode_lines(block if are_hashed else _hash_keys(name, block))
+
+    digest, cardinality = hashlib.sha256(), RESERVED_CATEGORY_COUNT + len(keys)
+    with OrderedPool(_THREAD_COUNT) as pool:
+        for lines in pool.map_items(encode_block, range(0, len(keys), _HASHED_BLOCK_KEY_COUNT)):
+            digest.update(lines.data)
+            add_block(lines)
+    return CategoricalColumn(name=name, cardinality=cardinality, vocabulary_hash=digest.hexdigest())
 
 
 def _hash_keys(column_name: str, keys: pa.Array) -> pa.Array:
@@ -161,7 +181,7 @@ def _create_vocabulary(
     keys, unknown_share = choose_vocabulary(name, spelling, counted, *limits, warnings.append)
     del counted
     writer.add_entries({f"keys-{index}": pack_texts(keys)})
-    column, _ = encode_vocabulary(name, _hash_keys(name, keys))
+    column = _encode_keys(name, keys, are_hashed=False)
     return FittedVocabulary(replace(column, unknown_share=unknown_share), warnings)
 
 
@@ -200,7 +220,7 @@ def _update_vocabulary(
     categories = np.flatnonzero(np.append([True] * RESERVED_CATEGORY_COUNT, is_kept))
     categories = np.append(categories, np.full(len(keys), -1))
     writer.add_entries({f"keys-{index}": pack_texts(lines), f"categories-{index}": [categories]})
-    written, _ = encode_vocabulary(column.name, lines)
+    written = _encode_keys(column.name, lines, are_hashed=True)
     return replace(result, column=replace(written, unknown_share=column.unknown_share))
 
 

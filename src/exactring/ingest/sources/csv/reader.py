@@ -346,10 +346,10 @@ class _BlockParser:
         is_header, is_blank = self._compare_rows(table)
         # A row with only an identifier is a record. A label and another name prove a header.
         is_header_certain = self._request.label is not None and table.num_columns > 1
-        is_doubtful = is_header | is_blank
+        is_candidate = is_header | is_blank
         if is_header_certain:
-            is_doubtful = is_blank & self._rules.confirms_non_records
-        if table.num_columns < len(self._field_names) and is_doubtful.any():
+            is_candidate = is_blank & self._rules.confirms_non_records
+        if table.num_columns < len(self._field_names) and is_candidate.any():
             table = self._run_parser(block, _skip_blank_row, reads_all=True)
             is_whole_header, is_blank = self._compare_rows(table)
             is_header = is_header if is_header_certain else is_whole_header

@@ -2,7 +2,6 @@
 
 import base64
 import os
-import re
 import string
 import uuid
 from collections.abc import Iterator
@@ -14,6 +13,7 @@ import pyarrow as pa
 from deltalake import DeltaTable
 from deltalake.exceptions import DeltaError
 
+from exactring.ingest.sources.snapshots.delta_log import check_log
 from exactring.ingest.sources.snapshots.values import (
     DataFile,
     Deletions,
@@ -37,7 +37,6 @@ _Z85_TO_BASE85 = str.maketrans(
     string.ascii_uppercase + string.ascii_lowercase + "!#$%&()*+-;<=>?@^_`{|}~",
 )
 _ENCODED_UUID_LENGTH = 20
-_LOG_FILE_NAME = re.compile(r"(\d{20})\.(json|checkpoint\..+)")
 
 
 def list_data_files(root: Path, choice: SnapshotChoice, _warn: object) -> list[DataFile]:
@@ -73,7 +72,13 @@ def _read_log(root: Path, choice: SnapshotChoice) -> Iterator[DataFile]:
         raise StoreUnavailableError(f"a request for the log of {root} failed: {error}") from error
     if choice.snapshot_id not in (None, table.version()):
         raise ValueError(f"its latest version is {table.version()}")
-    _check_commit_sizes(root, table.version())
+
+    def read_actions(version: int) -> pa.Table:
+        if version == table.version():
+            return actions
+        return pa.table(DeltaTable(uri, version, build_storage_options(root)).get_add_actions())
+
+    check_log(root, table.version(), read_actions)
     schema = bytes(pa.schema(_list_fields(table)).serialize())
     snapshot = Snapshot("delta", str(root), str(table.version()), None, schema)
     names = {"path", "size_bytes", "deletion_vector"}.intersection(actions.column_names)
@@ -87,23 +92,6 @@ def _read_log(root: Path, choice: SnapshotChoice) -> Iterator[DataFile]:
         deletions = (_locate_vector(root, vector),) if vector else ()
         file = SnapshotFile(snapshot, constants, deletions)
         yield DataFile(_resolve_uri(root, action["path"]), action["size_bytes"], file)
-
-
-def _check_commit_sizes(root: Path, version: int) -> None:
-    """deltalake reads an empty file as a commit without actions, so its deleted rows return."""
-    commits, checkpoint_version = {}, -1
-    for path in (root / "_delta_log").iterdir():
-        if (match := _LOG_FILE_NAME.fullmatch(path.name)) and int(match[1]) <= version:
-            if match[2] == "json":
-                commits[int(match[1])] = path
-            else:
-                checkpoint_version = max(checkpoint_version, int(match[1]))
-    for commit_version, path in sorted(commits.items()):
-        if commit_version > checkpoint_version and path.stat().st_size == 0:
-            raise ValueError(
-                f"its commit file {path} has 0 bytes, as after an interrupted write or copy; "
-                f"restore that file, or pass --snapshot with a version below {commit_version}"
-            )
 
 
 def build_storage_options(root: Path) -> dict[str, str]:

@@ -10,13 +10,15 @@ from typing import NoReturn
 
 import pyarrow as pa
 from pyiceberg import manifest
+from pyiceberg.avro.file import AvroFile
 from pyiceberg.io import FileIO, InputFile
 from pyiceberg.io.pyarrow import schema_to_pyarrow
 from pyiceberg.schema import Schema
 from pyiceberg.serializers import FromInputFile
-from pyiceberg.table import DataScan
+from pyiceberg.table import DataScan, snapshots
 from pyiceberg.table.metadata import TableMetadata
 from pyiceberg.transforms import IdentityTransform
+from pyiceberg.typedef import Record
 
 from exactring.ingest.sources.snapshots.values import (
     DataFile,
@@ -105,12 +107,46 @@ def list_data_files(
         ordered = sorted(files, key=lambda item: item.file_path)
         return tuple(_locate_deletions(item, file_io) for item in ordered)
 
+    if table_snapshot := scan.snapshot():
+        _check_manifests(table_snapshot, file_io)
     for task in scan.plan_files():
         _check_file(task.file, "data")
         constants = _encode_constants(task.file, metadata, schema, fields)
         deletions = locate_deletions(frozenset(task.delete_files))
         file = SnapshotFile(snapshot, constants, deletions, task.file.file_path * bool(deletions))
         yield DataFile(file_io.resolve_uri(task.file.file_path), task.file.file_size_in_bytes, file)
+
+
+def _check_manifests(snapshot: snapshots.Snapshot, file_io: _PathFileIO) -> None:
+    """pyiceberg reads a truncated Avro file up to its last complete block, without an error."""
+    advice = "as after an interrupted write or copy; restore that file"
+    list_file, counts = file_io.new_input(snapshot.manifest_list), Counter[str]()
+    with AvroFile[Record](list_file) as reader:
+        if not list_file.open().read().endswith(reader.header.sync):
+            raise ValueError(
+                f"its manifest list {list_file.location} ends inside a block, {advice}"
+            )
+    are_counts_known = True
+    for item in manifest.read_manifest_list(list_file):
+        file, count = file_io.new_input(item.manifest_path), None
+        if item.added_files_count is not None and item.existing_files_count is not None:
+            count = item.added_files_count + item.existing_files_count
+        # A tool that rewrites the paths in a manifest may leave its earlier manifest_length.
+        if len(file) != item.manifest_length and count != len(item.fetch_manifest_entry(file_io)):
+            raise ValueError(
+                f"its manifest {file.location} has {len(file)} bytes, but a manifest_length of "
+                f"{item.manifest_length}, {advice}"
+            )
+        is_data = item.content == manifest.ManifestContent.DATA
+        counts["total-data-files" if is_data else "total-delete-files"] += count or 0
+        are_counts_known &= count is not None
+    totals = snapshot.summary.additional_properties if snapshot.summary else {}
+    for name in ("total-data-files", "total-delete-files") if are_counts_known else ():
+        if counts[name] < (expected := int(totals.get(name) or 0)):
+            raise ValueError(
+                f"its manifest list {list_file.location} has {counts[name]} files, but the "
+                f"snapshot's {name} is {expected}, {advice}"
+            )
 
 
 def _find_latest_metadata(root: Path) -> Path:

@@ -26,7 +26,7 @@ from exactring.job.targets import compute_weight_shift
 from exactring.numerics.model import formats
 from exactring.numerics.model.formats import ACTIVATION_LIMIT, MANTISSA_LIMIT
 from exactring.numerics.model.gradients.keep_probability import compute_thresholds
-from exactring.numerics.objectives.cross_entropy import MAX_ERROR, MAX_LOSS
+from exactring.numerics.objectives.registry import get_objective
 from exactring.numerics.optimizers.schedule import get_momentum_shift
 
 _INT64_LIMIT = 2**63 - 1
@@ -62,7 +62,9 @@ def _list_bounds(job: Job, layout: Layout) -> Iterator[_Bound]:
 
 
 def _compute_largest_error(job: Job) -> int:
-    largest_error = _get_largest_sample_weight(job) * MAX_ERROR // UNIT_SAMPLE_WEIGHT
+    largest_error = (
+        _get_largest_sample_weight(job) * get_objective(job).MAX_ERROR // UNIT_SAMPLE_WEIGHT
+    )
     if job.optimizer.backward_sampling:  # it multiplies an error up to its threshold
         return max(largest_error, int(compute_thresholds(job).max()))
     return largest_error
@@ -106,10 +108,11 @@ def _bound_sample_sums(job: Job, layout: Layout) -> Iterator[_Bound]:
 def _bound_batch_sums(job: Job, layout: Layout) -> Iterator[_Bound]:
     max_exponent = formats.compute_max_exponent(job, layout)
     largest_weight = _get_largest_sample_weight(job) << compute_weight_shift(job)
+    largest_loss = get_objective(job).MAX_LOSS * largest_weight // UNIT_SAMPLE_WEIGHT
     largest_terms = {
         "hidden.gradient": (MANTISSA_LIMIT << max_exponent) * ACTIVATION_LIMIT,
         "output.gradient": _compute_largest_error(job) * ACTIVATION_LIMIT,
-        "loss": MAX_LOSS * largest_weight // UNIT_SAMPLE_WEIGHT * layout.target_count,
+        "loss": largest_loss * layout.target_count,
     }
     if job.optimizer.algorithm == "muon":  # a geometric series of totals
         shift = get_momentum_shift(job)

@@ -14,7 +14,7 @@ from exactring.kernels.gemm import TILE_ROWS
 from exactring.kernels.ir.memory import copy_bytes, get_address
 from exactring.kernels.jit import compile_kernel, helper_kernel
 from exactring.kernels.random import draw_bits
-from exactring.kernels.signatures import describe_input
+from exactring.kernels.signatures import BATCH_TYPES, describe_input
 from exactring.numerics.model.statistics import (
     TRACE_BACKWARD_THREAD,
     TRACE_DIGEST,
@@ -74,10 +74,7 @@ def _choose_rows(
         *[types.int64] * 3,
         types.int64[::1],
         types.int64[:, ::1],
-        describe_input(types.int8, 2),
-        describe_input(types.int32, 2),
-        describe_input(types.uint8, 2),
-        describe_input(types.int32, 1),
+        *BATCH_TYPES,
         types.uint8[::1],
         *[types.int64[::1]] * 2,
     )

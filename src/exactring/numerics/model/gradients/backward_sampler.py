@@ -19,6 +19,7 @@ from exactring.kernels.jit import compile_kernel, helper_kernel
 from exactring.kernels.parallel import divide_up, parallel_kernel
 from exactring.kernels.random import Stream, derive_signed_key
 from exactring.kernels.signatures import (
+    BATCH_TYPES,
     Bytes2D,
     Bytes3D,
     Bytes4D,
@@ -28,7 +29,6 @@ from exactring.kernels.signatures import (
     Int64s1D,
     Int64s2D,
     Integer,
-    describe_input,
     describe_tuple,
 )
 from exactring.kernels.threads import ThreadPool
@@ -277,10 +277,7 @@ def _run_thread(
         types.int64,
         NETWORK_TYPE,
         *map(describe_tuple, (_ForwardRun, KeptRows)),
-        describe_input(types.int8, 2),
-        describe_input(types.int32, 2),
-        describe_input(types.uint8, 2),
-        describe_input(types.int32, 1),
+        *BATCH_TYPES,
     )
 )
 def _run_blocks(

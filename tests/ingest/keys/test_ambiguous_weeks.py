@@ -1,0 +1,91 @@
+"""Ordinary weeks whose keys are, or closely resemble, those of a changed export."""
+
+import itertools
+
+import pytest
+
+from exactring.errors import InputError
+from tests.support.exclusions import exclude_range
+from tests.support.ingest.weekly_keys import prepare_week
+
+BRANCHES = ["".join(letters) for letters in itertools.product("ABCDEFGH", repeat=3)]
+NUMBERS = [str(number) for number in range(100_000, 100_600)]
+SERIES = [f"MG{number}" for number in range(1, 201)]
+TEXT_RANGE = [exclude_range("id", "TMP-1", "TMP-2")]
+WIDENED_KEYS = [*NUMBERS, "TMP-1", "TMP-2", "TMP-3"]
+
+
+def list_branch_keys(*bounds):
+    return [f"{branch}-{number:04}" for number in range(*bounds) for branch in BRANCHES[:200]]
+
+
+def list_hexadecimal_keys(stop):
+    return [f"{number:08X}" for number in range(0x1F000, stop)]
+
+
+# Each branch shares its last 2 of 20 numbers with the next one.
+OVERLAPPING_KEYS = [
+    f"{branch}-{2_024_000_000 + 18 * index + offset}"
+    for index, branch in enumerate(BRANCHES[:100])
+    for offset in range(20)
+]
+# The keys of both weeks, and the excluded key.
+REFUSED_WEEKS = {
+    "series in a rolling window": (NUMBERS[:450], [*NUMBERS[150:], *SERIES], NUMBERS[7]),
+    "series in a panel": (NUMBERS * 2, [*NUMBERS * 3, *SERIES], NUMBERS[7]),
+    "few shared numbers": (OVERLAPPING_KEYS, OVERLAPPING_KEYS, OVERLAPPING_KEYS[19]),
+    "new branch": (
+        [f"AAA-{number}" for number in NUMBERS],
+        [*(f"AAA-{number}" for number in NUMBERS), f"AAB-{NUMBERS[0]}"],
+        f"AAA-{NUMBERS[0]}",
+    ),
+    "first round number": (list_branch_keys(1, 10), list_branch_keys(1, 12), "AAA-0007"),
+    "hexadecimal letter in a new position": (
+        list_hexadecimal_keys(0x1F900),
+        list_hexadecimal_keys(0x1FA90)[8:],
+        "0001F007",
+    ),
+}
+
+
+@pytest.mark.xfail(strict=True, raises=InputError, reason="a changed export has the same keys")
+@pytest.mark.parametrize("name", REFUSED_WEEKS)
+def test_ordinary_week_that_equals_changed_keys_is_accepted(preparer, name):
+    keys, later_keys, excluded_key = REFUSED_WEEKS[name]
+    prepare_week(preparer, [keys], excluded_key)
+    expected = [index for index, key in enumerate(later_keys) if key == excluded_key]
+    assert prepare_week(preparer, [later_keys]) == expected
+
+
+@pytest.mark.parametrize("name", REFUSED_WEEKS)
+def test_allow_unmatched_accepts_such_a_week_and_applies_the_exclusion(preparer, name):
+    keys, later_keys, excluded_key = REFUSED_WEEKS[name]
+    prepare_week(preparer, [keys], excluded_key)
+    expected = [index for index, key in enumerate(later_keys) if key == excluded_key]
+    assert prepare_week(preparer, [later_keys], allow_unmatched=["id"]) == expected
+
+
+@pytest.mark.parametrize("number", range(1, 10))
+def test_rounded_part_of_many_short_counters_is_refused(preparer, number):
+    """Keys are sampled by their digits, so the sample lacks some of the numbers entirely."""
+    keys, suffix = list_branch_keys(1, 10), f"-{number:04}"
+    prepare_week(preparer, [keys], "AAA" + suffix)
+    with pytest.raises(InputError, match="round far more often"):
+        prepare_week(preparer, [[key.replace(suffix, "-0000") for key in keys]])
+
+
+def test_text_range_applies_to_an_integer_column_that_was_widened(preparer):
+    prepare_week(preparer, [NUMBERS], NUMBERS[7])
+    with pytest.raises(InputError, match="plain numbers"):
+        prepare_week(preparer, [NUMBERS], excluded_filters=TEXT_RANGE)
+    prepare_week(preparer, [WIDENED_KEYS])
+    with pytest.raises(InputError, match="plain numbers"):
+        prepare_week(preparer, [WIDENED_KEYS], excluded_filters=[exclude_range("id", "1k", "5k")])
+    assert prepare_week(preparer, [WIDENED_KEYS], excluded_filters=TEXT_RANGE) == [7, 600, 601]
+    assert prepare_week(preparer, [WIDENED_KEYS]) == [7, 600, 601]
+
+
+@pytest.mark.xfail(strict=True, raises=InputError, reason="ranges are read before the keys")
+def test_text_range_applies_in_the_first_week_with_text_keys(preparer):
+    prepare_week(preparer, [NUMBERS], NUMBERS[7])
+    assert prepare_week(preparer, [WIDENED_KEYS], excluded_filters=TEXT_RANGE) == [7, 600, 601]

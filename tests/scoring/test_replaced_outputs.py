@@ -1,0 +1,48 @@
+"""`predict` replaces its own earlier output, and no table that only resembles it."""
+
+import pyarrow as pa
+import pyarrow.csv
+import pyarrow.parquet as pq
+import pytest
+
+from exactring import api
+from exactring.errors import InputError
+from tests.support.loan_runs import build_loans
+
+JOB = 'steps = 2\nglobal_batch_size = 32\ndata.path = "dataset"\nmodel.hidden_sizes = [8]\n'
+
+
+@pytest.fixture(scope="module")
+def directory(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("replaced")
+    pq.write_table(build_loans(150, 1), directory / "loans.parquet")
+    api.prepare(directory / "loans.parquet", directory / "dataset", label="default")
+    (directory / "job.toml").write_text(JOB)
+    api.train(directory / "job.toml", directory / "run", threads=1)
+    return directory
+
+
+def write_predictions(directory, output_path, **options):
+    api.write_predictions(directory / "run", directory / "loans.parquet", output_path, **options)
+
+
+@pytest.mark.parametrize("suffix", [".csv", ".parquet"])
+def test_own_output_is_replaced(directory, tmp_path, suffix):
+    path, sizes = tmp_path / f"scores{suffix}", []
+    for reason_count in (0, 2, 0):
+        write_predictions(directory, path, reasons=reason_count)
+        sizes.append(path.stat().st_size)
+    assert sizes[0] == sizes[2] < sizes[1]
+
+
+@pytest.mark.parametrize("suffix", [".csv", ".parquet"])
+@pytest.mark.parametrize(
+    "names", [("probability", "outcome"), ("prediction_date", "outcome"), ("weights_hash", "note")]
+)
+def test_table_of_the_user_is_kept(directory, tmp_path, suffix, names):
+    path, table = tmp_path / f"table{suffix}", pa.table({name: ["a" * 64] for name in names})
+    (pyarrow.csv.write_csv if suffix == ".csv" else pq.write_table)(table, path)
+    content = path.read_bytes()
+    with pytest.raises(InputError, match="this command did not write it"):
+        write_predictions(directory, path)
+    assert path.read_bytes() == content
