@@ -5,11 +5,13 @@ is created here, with no access for group and others unless EXACTRING_UMASK gran
 """
 
 import errno
+import fnmatch
 import hashlib
 import os
 import re
 import secrets
 import shutil
+import stat
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
@@ -33,6 +35,40 @@ def read_umask() -> int:
             f"{UMASK_VARIABLE}={text} must be an octal umask from 000 to 077, such as 027"
         )
     return int(text, 8)
+
+
+def find_file(path: Path, follow_symlinks: bool = True) -> os.stat_result | None:
+    """Return the status of a local file or directory, or None if it is absent.
+
+    Path.exists, is_file and is_dir also return False for other errors, from Python 3.14 on for all.
+    """
+    try:
+        return path.stat(follow_symlinks=follow_symlinks)
+    except (FileNotFoundError, NotADirectoryError):
+        return None
+
+
+def list_directory(directory: Path, pattern: str = "*") -> list[Path]:
+    """Return the children whose name matches pattern, in order; none if directory is absent.
+
+    Any other failed listing raises OSError, which Path.glob would hide.
+    """
+    try:
+        paths = sorted(directory.iterdir())
+    except (FileNotFoundError, NotADirectoryError):
+        return []
+    return [path for path in paths if fnmatch.fnmatchcase(path.name, pattern)]
+
+
+def walk_files(directory: Path) -> Iterator[Path]:
+    """Yield all below a local directory but directories, in order. Links are not followed."""
+    for path in list_directory(directory):
+        if (status := find_file(path, follow_symlinks=False)) is None:
+            continue
+        if stat.S_ISDIR(status.st_mode):
+            yield from walk_files(path)
+        else:
+            yield path
 
 
 def open_output(path: Path, mode: Literal["wb", "xb", "ab"]) -> BinaryIO:

@@ -8,7 +8,7 @@ from msgspec import Meta, Struct
 
 from exactring.storage.ledger.entry import LedgerEntry
 
-PROTOCOL_VERSION = 6  # it covers the ring's frames too
+PROTOCOL_VERSION = 7  # it covers the ring's frames too
 WORKER_PATH = "/v1/worker"
 WAITING_HEADER = "Exactring-Waiting"  # the worker has found no leader for several failure timeouts
 STALLED_HEADER = "Exactring-Stalled"  # the worker's steps have stopped
