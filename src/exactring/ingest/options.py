@@ -23,8 +23,8 @@ DEFAULT_MIN_CATEGORY_COUNT = 2
 DEFAULT_MAX_CATEGORIES = 1 << 24
 MAX_CATEGORIES = 1 << 26
 MAX_FOOTER_ROWS = 100
-READER_VERSIONS = (1, 2, 3, 4, 5)
-DEFAULT_READER_VERSION = 5
+READER_VERSIONS = (1, 2, 3, 4, 5, 6)
+DEFAULT_READER_VERSION = 6
 MATRIX_OPTION_NAMES = "fraction_labels", "duration", "event", "horizons"
 _SINGLE_TEXT_NAMES = "label", "weight", "duration", "event", "percent", "date_format"
 
