@@ -1,12 +1,12 @@
 """The identity of a `prepare` command, which decides whether it may resume from a checkpoint."""
 
 from collections.abc import Sequence
-from importlib.metadata import version
 
 from exactring.engines.serialization import hash_value
 from exactring.ingest.sources.listing import Source
+from exactring.system.version import VERSION
 
-_LAYOUT_VERSION = 4  # of checkpoints
+_LAYOUT_VERSION = 5  # of checkpoints
 
 
 def compute_fingerprint(sources: Sequence[Source], settings: object) -> str | None:
@@ -22,4 +22,4 @@ def compute_fingerprint(sources: Sequence[Source], settings: object) -> str | No
         )
         for source in sources
     ]
-    return hash_value((_LAYOUT_VERSION, version("exactring"), files, settings))
+    return hash_value((_LAYOUT_VERSION, VERSION, files, settings))

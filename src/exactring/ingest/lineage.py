@@ -6,7 +6,6 @@ import itertools
 import json
 import numbers
 from collections.abc import Iterable, Mapping, Sequence
-from importlib.metadata import version
 from pathlib import Path
 
 import msgspec
@@ -23,6 +22,7 @@ from exactring.ingest.options import MATRIX_OPTION_NAMES, ColumnFilter, Dialect,
 from exactring.ingest.sources.file_hashes import SourceHasher
 from exactring.ingest.sources.listing import Inputs, Source, list_sources
 from exactring.system.files import write_durably
+from exactring.system.version import VERSION
 
 
 def build_lineage(
@@ -34,7 +34,7 @@ def build_lineage(
     fields = {name: value for name, value in vars(options).items() if name not in unused}
     return DatasetLineage(
         dataset_hash=dataset_hash,
-        exactring_version=version("exactring"),
+        exactring_version=VERSION,
         sources=list(sources),
         options=fields | {"excluded_filters": filters, "lifted_exclusions": lifted},
         dialect=dataclasses.asdict(dialect),

@@ -1,6 +1,6 @@
 """The version of this release. The build reads it from here."""
 
-VERSION = "0.2.0"
+VERSION = "0.3.0"
 UNREPORTED_VERSION = "0.1.0"  # of every earlier release; their messages have no version
 
 
