@@ -7,6 +7,7 @@ import signal
 from contextlib import ExitStack
 from pathlib import Path
 
+import msgspec
 import psutil
 import pytest
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
@@ -17,7 +18,7 @@ from exactring import api
 from exactring.audit.replay import replay_bundle
 from exactring.audit.report.page import write_report
 from exactring.cluster.network.certificates import create_credentials
-from exactring.errors import InputError
+from exactring.errors import InputError, MismatchError
 from exactring.kernels.threads import ThreadPool
 from exactring.replay import parallel_intervals
 from exactring.replay.intervals.client import IntervalClient
@@ -25,6 +26,7 @@ from exactring.replay.intervals.loading import TrainerLoader
 from exactring.replay.intervals.messages import MachineReport
 from exactring.saved_state.bundle import Bundle
 from exactring.storage.commit_record import MachineId
+from exactring.storage.directories.run_directory import INTERVALS_FILE
 from tests.support.bundles import forge_checkpoint, forge_ledger, train_and_export
 from tests.support.commands import (
     list_events,
@@ -57,6 +59,11 @@ def failpoint_directory(tmp_path, monkeypatch):
     return directory
 
 
+def has_snapshot(run_directory):
+    progress = msgspec.msgpack.decode((run_directory / INTERVALS_FILE).read_bytes())
+    return any(interval["snapshots"] for interval in progress["intervals"])
+
+
 @pytest.mark.parametrize("count", [1, 2, 3])
 def test_every_count_of_intervals_gives_the_same_result_and_files(bundle, tmp_path, count):
     replay = tmp_path / "replay"
@@ -83,8 +90,9 @@ def test_the_lowest_mismatch_and_the_matching_prefix_are_reported(bundle, tmp_pa
         assert 4 <= result.saved_step < 8
     failures = list_events(tmp_path / "replay" / "coordinator", "check_failed")
     assert sum(event["stop_step"] == 8 for event in failures) == 2
-    verdict = write_report(bundle, tmp_path / "page.html", replay_directories=[tmp_path / "replay"])
-    assert "differs" in verdict
+    with pytest.raises(MismatchError, match="differs"):
+        write_report(bundle, tmp_path / "page.html", replay_directories=[tmp_path / "replay"])
+    assert "A replay differs" in (tmp_path / "page.html").read_text()
 
 
 def test_other_initial_weights_are_a_mismatch_at_step_0(bundle, tmp_path):
@@ -177,7 +185,9 @@ def test_a_cluster_reassigns_intervals_and_signs_its_result(
     )
     replay, shared = tmp_path / "replay", ("--credentials", credentials, "--exit-when-done")
     options = *shared, "--save-interval", 0, "--min-workers", 3, "--signing-key", private_key
-    (failpoint_directory / "step.before_commit@killed").write_text("pause 30")
+    # A pause also stops the thread that writes the snapshot, so a block comes first.
+    (before_pause := failpoint_directory / "step.before_commit@killed").write_text("block 30")
+    (failpoint_directory / "step.before_commit@killed.0").write_text("pause 30")
     (failpoint_directory / "step.before_commit@lost").write_text("block")
     with ExitStack() as stack:
         coordinator, url = start_coordinator(stack, long_bundle, replay, *options)
@@ -186,8 +196,10 @@ def test_a_cluster_reassigns_intervals_and_signs_its_result(
             start_machine(stack, url, tmp_path / name, *shared)
             for name in ("killed", "lost", "healthy")
         )
-        wait_until((failpoint_directory / "step.before_commit@killed.fired").exists)
         wait_for_status(url, lambda status: status.samples_per_second > 0, credentials)
+        wait_until(lambda: has_snapshot(replay))
+        before_pause.unlink()
+        wait_until((failpoint_directory / "step.before_commit@killed.0.fired").exists)
         wait_until(lambda: len(list_events(replay, "interval_assigned")) == 3)
         children = psutil.Process(killed.pid).children(recursive=True)
         [runner] = wait_until(lambda: [c for c in children if c.status() == psutil.STATUS_STOPPED])

@@ -13,7 +13,8 @@ from exactring.cluster.run_reader import DirectoryReader
 from exactring.cluster.settings import RunSettings
 from exactring.cluster.status import State, Status
 from exactring.datasets.regular_files import read_regular_file
-from exactring.errors import InputError, MismatchError, build_error
+from exactring.errors import InputError, MismatchError, OverflowRefusal, build_error
+from exactring.object_store.transient_errors import is_transient_error
 from exactring.replay.replay_directory import format_replay_id
 from exactring.saved_state.signatures import (
     SigningKey,
@@ -58,6 +59,10 @@ def conclude_replay(
     signing_key: SigningKey | None = None,
 ) -> ReplayResult:
     """Judge a replay that has ended with status, and store the result in run_directory."""
+    if status.state == "failed" and status.exit_code == OverflowRefusal.exit_code:
+        # A replay computes only the steps that the ledger has, so none of them may overflow.
+        reason = f"the ledger has a step that cannot be applied: {status.reason}"
+        status = replace(status, reason=reason, exit_code=MismatchError.exit_code)
     if status.state == "failed" and status.exit_code != MismatchError.exit_code:
         raise build_error(status.exit_code, status.reason or "the replay failed")
     if status.saved_step is None and status.state != "failed":
@@ -140,7 +145,9 @@ def _find_kept_result(run_directory: Path, result: ReplayResult) -> ReplayResult
     """Return the stored result if replacing it by result would lose evidence."""
     try:
         stored, signer = read_replay_result(run_directory)
-    except (InputError, MismatchError):
+    except (InputError, MismatchError) as error:
+        if is_transient_error(error) or isinstance(error.__cause__, PermissionError):
+            raise  # the result may be intact
         return None
     if stored.bundle_hash not in (None, result.bundle_hash):
         return None

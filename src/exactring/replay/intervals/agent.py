@@ -61,8 +61,8 @@ class Agent:
         disk_id = HistoryStore(settings.data_directory).open_for_writing()
         self._machine = MachineId(settings.machine, disk_id)
         self._memory_bytes = read_available_memory_bytes()
-        self._urls = list(settings.coordinator_urls)
-        self._client = self._create_client()
+        urls = ",".join(settings.coordinator_urls)
+        self._client = IntervalClient(urls, settings.credentials, REPORT_TIMEOUT_S)
         self._group = ProcessGroup(())
         self._runners: dict[Task, _Runner] = {}
         self._highest_steps: dict[Task, int] = {}
@@ -97,9 +97,6 @@ class Agent:
         finally:
             self._group.kill_children()
 
-    def _create_client(self) -> IntervalClient:
-        return IntervalClient(self._urls[0], self._settings.credentials, REPORT_TIMEOUT_S)
-
     def _send_report(self, input_error: str | None = None) -> Reply | None:
         settings = self._settings
         worker_count = settings.machine_worker_count * settings.computes
@@ -114,9 +111,6 @@ class Agent:
         try:
             return self._client.send_report(report)
         except UnavailableError:
-            if len(self._urls) > 1:
-                self._urls.append(self._urls.pop(0))
-                self._client = self._create_client()
             return None
         except InputError as error:
             _logger.warning("the coordinator assigns no intervals: %s", error)
@@ -145,8 +139,10 @@ class Agent:
         receiver, sender = multiprocessing.Pipe(duplex=False)
         thread_count = multiprocessing.RawValue("i", assignment.thread_count)
         task, snapshot_id = assignment.task, assignment.snapshot_id
+        has_read_dataset = any(item.replay_hash == task.replay_hash for item in self._highest_steps)
+        urls = ",".join(self._client.urls)
         arguments = RunnerArguments(
-            self._settings, assignment, self._urls[0], self._store.directory
+            self._settings, assignment, urls, self._store.directory, has_read_dataset
         )
 
         def run_child() -> int:

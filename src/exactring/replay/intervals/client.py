@@ -1,5 +1,7 @@
 """A machine's requests to the coordinator of an interval replay."""
 
+from collections.abc import Sequence
+
 import msgspec
 from msgspec.structs import replace
 
@@ -11,7 +13,7 @@ from exactring.system.version import VERSION
 
 
 class IntervalClient(CoordinatorClient):
-    """A client of one URL. Its methods raise UnavailableError at once, and do not retry."""
+    """Its methods raise UnavailableError at once, and the next call tries the next URL."""
 
     def send_report(self, report: messages.MachineReport) -> messages.Reply:
         report = replace(report, protocol_version=PROTOCOL_VERSION, version=VERSION)
@@ -26,11 +28,25 @@ class IntervalClient(CoordinatorClient):
     def read_chunks(self, step: int, first_index: int) -> bytes:
         """Return up to CHUNKS_PER_REQUEST chunk states of the bundle, concatenated."""
         path = f"{messages.CHUNKS_PATH}?step={step}&first_index={first_index}"
-        return self._request(self.urls[0], "GET", path)
+        return self._request_first_url("GET", path)
+
+    def _request_first_url(self, method: str, path: str, body: bytes | None = None) -> bytes:
+        urls = self.urls
+        try:
+            return self._request(urls[0], method, path, body)
+        except UnavailableError:
+            self._rotate_urls(urls)
+            raise
+
+    def _rotate_urls(self, urls: Sequence[str]) -> None:
+        """Threads whose requests to urls[0] fail together all choose the same successor."""
+        self.urls = (*urls[1:], urls[0])
 
     def _post_message(self, path: str, message: msgspec.Struct, reply_type: type[Body]) -> Body:
-        content = self._request(self.urls[0], "POST", path, msgspec.msgpack.encode(message))
+        urls = self.urls
+        content = self._request_first_url("POST", path, msgspec.msgpack.encode(message))
         try:
             return msgspec.msgpack.decode(content, type=reply_type)
         except DECODE_ERRORS as error:
-            raise UnavailableError(f"{self.urls[0]}{path}: malformed reply: {error}") from error
+            self._rotate_urls(urls)
+            raise UnavailableError(f"{urls[0]}{path}: malformed reply: {error}") from error

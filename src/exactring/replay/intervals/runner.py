@@ -10,8 +10,10 @@ import signal
 import threading
 import time
 from collections.abc import Callable
+from pathlib import Path
 from typing import Any
 
+from exactring.cluster.client import UnavailableError
 from exactring.cluster.settings import WorkerSettings
 from exactring.datasets.remote_dataset import RemoteDataset
 from exactring.datasets.source import open_source
@@ -19,7 +21,7 @@ from exactring.errors import InputError, OverflowRefusal
 from exactring.kernels.threads import ThreadPool
 from exactring.numerics.sampling.schedule import Schedule
 from exactring.numerics.step_summary import StepSummary
-from exactring.object_store import parse_path
+from exactring.object_store import S3Path, parse_path
 from exactring.replay.intervals.client import IntervalClient
 from exactring.replay.intervals.loading import Result, TrainerLoader, retry_while_unavailable
 from exactring.replay.intervals.messages import Assignment, Mismatch, TaskInput, TaskReport
@@ -32,6 +34,7 @@ from exactring.storage.checkpoints.store import CheckpointStore
 from exactring.storage.ledger.comparison import describe_mismatch
 from exactring.storage.ledger.entry import LedgerEntry
 from exactring.system import failpoints
+from exactring.system.files import find_file, list_directory
 
 HEARTBEAT_INTERVAL_S = 0.1
 BLOCKED_TIMEOUT_COUNT = 60  # failure timeouts without processor time, after which a runner exits
@@ -62,9 +65,15 @@ class IntervalRunner:
         self._heartbeat_time_s = 0.0  # the processor time of that thread
         self._problem: str | None = None
         self._pages: StepPages | None = None
+        self._has_read_dataset = False
+        self._is_coordinator_path = False  # if so, the coordinator has found the dataset there
 
-    def run_interval(self, settings: WorkerSettings) -> None:
-        """Report a mismatch or a last snapshot."""
+    def run_interval(self, settings: WorkerSettings, has_read_dataset: bool = False) -> None:
+        """Report a mismatch or a last snapshot.
+
+        With has_read_dataset, the dataset's path is known to be right, so its absence is an outage.
+        """
+        self._has_read_dataset = has_read_dataset
         threading.Thread(target=self._send_heartbeats, name="heartbeat", daemon=True).start()
         task = self._assignment.task
         task_input = self._retry_request(lambda: self._client.read_task_input(task))
@@ -115,11 +124,11 @@ class IntervalRunner:
     def _load_trainer(self, task_input: TaskInput, settings: WorkerSettings) -> LocalTrainer:
         job, dataset, snapshot_id = task_input.job, settings.dataset, self._assignment.snapshot_id
         if dataset is None and task_input.dataset_path:
-            dataset = parse_path(task_input.dataset_path)
-        source = self._retry_request(lambda: open_source(job, dataset))
+            dataset, self._is_coordinator_path = parse_path(task_input.dataset_path), True
+        source = self._read_dataset(dataset, lambda: open_source(job, dataset))
         directory, list_copies = settings.data_directory, self._client.list_blob_copies
-        bitmaps = self._retry_request(
-            lambda: load_cached_bitmaps(directory, job, dataset, list_copies)
+        bitmaps = self._read_dataset(
+            dataset, lambda: load_cached_bitmaps(directory, job, dataset, list_copies)
         )
         if isinstance(source, RemoteDataset):
             last_step = self._assignment.task.stop_step
@@ -127,6 +136,27 @@ class IntervalRunner:
         loader = TrainerLoader(task_input, source, bitmaps, self._pool)
         trainer = loader.load_snapshot(self._store, snapshot_id) if snapshot_id else None
         return trainer or loader.load_origin(self._client, self._retry_request)
+
+    def _read_dataset(self, dataset: Path | None, read: Callable[[], Result]) -> Result:
+        def read_if_mounted() -> Result:
+            was_absent = self._is_unmounted(dataset)
+            try:
+                return read()
+            except InputError as error:
+                if was_absent or self._is_unmounted(dataset):
+                    raise UnavailableError(f"cannot read {dataset}: {error}") from error
+                raise
+
+        return self._retry_request(read_if_mounted)
+
+    def _is_unmounted(self, dataset: Path | None) -> bool:
+        """An unmounted file system leaves an empty directory, or none."""
+        if dataset is None or isinstance(dataset, S3Path) or list_directory(dataset):
+            return False
+        if self._has_read_dataset:
+            return True
+        mount_point = next(filter(find_file, (dataset, *dataset.absolute().parents)))
+        return self._is_coordinator_path and not list_directory(mount_point)
 
     def _load_pages(self, trainer: LocalTrainer) -> None:
         if pages := self._pages:

@@ -27,8 +27,9 @@ IMPORT_HEARTBEAT_INTERVAL_S = 1.0
 class RunnerArguments(msgspec.Struct, frozen=True):
     settings: WorkerSettings
     assignment: Assignment
-    url: str
+    urls: str  # comma-separated
     snapshot_directory: Path
+    has_read_dataset: bool  # whether this machine has computed a step of the replay
 
 
 def run_assignment(arguments: RunnerArguments, sender: Connection, thread_count: Any = None) -> int:
@@ -45,11 +46,11 @@ def run_assignment(arguments: RunnerArguments, sender: Connection, thread_count:
         return assignment.thread_count if thread_count is None else int(thread_count.value)
 
     failpoints.set_scope(settings.machine, 0)
-    client = IntervalClient(arguments.url, settings.credentials, MAX_SILENT_TIME_S)
+    client = IntervalClient(arguments.urls, settings.credentials, MAX_SILENT_TIME_S)
     store = CheckpointStore(arguments.snapshot_directory)
     try:
         runner = IntervalRunner(assignment, client, store, send_message, get_thread_count)
-        runner.run_interval(settings)
+        runner.run_interval(settings, arguments.has_read_dataset)
     except InputError as error:
         send_message(str(error))
     return 0

@@ -58,14 +58,19 @@ class Scheduler:
         progress: Progress,
         log_event: LogEvent,
         damaged: Iterable[CheckpointId] = (),
+        is_restart: bool = False,
     ) -> None:
-        """The intervals whose last state is in damaged run again, but stay matched meanwhile."""
+        """The intervals whose last state is in damaged run again, but stay matched meanwhile.
+
+        With is_restart, there may be machines that have reported only to an earlier coordinator.
+        """
         assert run.intervals is not None and run.options.until_step is not None
         self._run, self._settings, self._until_step = run, run.intervals, run.options.until_step
         self.progress, self._log_event = progress, log_event
         self.machines: dict[str, Machine] = {}  # those that report, by disk id
         self._now_s, self._stop_deadline_s = 0.0, math.inf
         self._started_at_s = math.inf
+        self._expects_machines = is_restart and not run.intervals.is_one_host
         self._lost_machines: dict[str, Machine] = {}  # by disk id
         self._input_errors: dict[str, str] = {}  # by disk id, until that machine computes a step
         self.computed_step_count = 0  # by all machines; a step counts for its leading copy only
@@ -100,6 +105,8 @@ class Scheduler:
     def is_end_delivered(self) -> bool:
         """Each machine knows of the end, has left, or has been silent for too long."""
         timeout_s = ACKNOWLEDGEMENT_TIMEOUT_FACTOR * self._run.options.failure_timeout_s
+        if self._expects_machines and self._now_s - self._started_at_s <= timeout_s:
+            return False
         return all(
             item.knows_end or item.is_leaving or self._now_s - item.reported_at_s > timeout_s
             for item in (self._lost_machines | self.machines).values()

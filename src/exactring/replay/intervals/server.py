@@ -43,6 +43,7 @@ from exactring.replay.intervals.scheduler import Scheduler
 from exactring.storage.checkpoints.manifest import split_hashes
 from exactring.storage.checkpoints.store import CheckpointStore
 from exactring.storage.directories.history import HistoryStore
+from exactring.storage.directories.run_directory import INTERVALS_FILE
 from exactring.storage.ledger.entry import encode_entries
 from exactring.system.decoding import DECODE_ERRORS
 from exactring.system.version import find_version_problem
@@ -73,11 +74,12 @@ class _Server:
         self._event_log, self._job_hash = event_log, hash_job(run.job)
         self._bundle_store = CheckpointStore(run.intervals.checkpoint_directory, is_read_only=True)
         self._store = ProgressStore(run, settings.run_directory)
+        is_restart = (settings.run_directory / INTERVALS_FILE).exists()
         progress = self._store.open_progress()
         damaged = self._store.find_damaged_checkpoints(progress)
         for step in sorted(item.step for item in damaged):
             _logger.warning("the snapshot of step %d is damaged; restarting its interval", step)
-        self._scheduler = Scheduler(run, progress, event_log.append, damaged)
+        self._scheduler = Scheduler(run, progress, event_log.append, damaged, is_restart)
         self._lock = asyncio.Lock()  # readers see no progress before it is stored
         self._step_counts: deque[tuple[float, int]] = deque()  # times and computed steps
         self._scheduler.advance_clock(time.monotonic())
