@@ -22,13 +22,14 @@ from exactring.numerics.model.inference import compute_probabilities
 from exactring.scoring.metrics import Difference, Float64Array, ScoreHistogram
 
 CONFIDENCE_LEVEL = 0.95
+SCORE_COUNT = 2 * LOGIT_LIMIT + 1
 
 _QUANTILE = NormalDist().inv_cdf((1 + CONFIDENCE_LEVEL) / 2)
 _PROBABILITIES = compute_probabilities(np.arange(-LOGIT_LIMIT, LOGIT_LIMIT + 1, dtype=np.int32))
 _MIDPOINTS = np.sqrt(_PROBABILITIES[1:] * _PROBABILITIES[:-1])
 # The label, the model's score, and the other score. The last is an index of _PROBABILITIES, or for
 # another probability, its log odds in steps of 1 / _CODE_SCALE plus _CODE_OFFSET.
-_CELL_SHAPE = 2, len(_PROBABILITIES), 1 << 48
+_CELL_SHAPE = 2, SCORE_COUNT, 1 << 48
 _CODE_SCALE, _CODE_OFFSET = 2.0**40, 1 << 47
 _EPSILON = np.finfo(np.float64).eps  # keeps the log loss of 0 and 1 finite
 MAX_EXACT_ROW_COUNT = 1 << 20  # with more, scores are rounded to the model's, which bounds memory
@@ -52,7 +53,7 @@ class PairHistogram:
         is_other = _PROBABILITIES[scores[1]] != probabilities[1]
         others = probabilities[1, is_other].clip(_EPSILON, 1 - _EPSILON)
         scores[1, is_other] = np.rint(np.log(others / (1 - others)) * _CODE_SCALE) + _CODE_OFFSET
-        cells = np.ravel_multi_index((labels, *scores), _CELL_SHAPE)
+        cells = encode_cells(labels, scores[0], scores[1])
         self.add_counts(np.stack([cells, weights, weights.astype(np.int64) ** 2]))
 
     def export_counts(self) -> Int64Array:
@@ -129,8 +130,9 @@ def compare_cells(
     return differences
 
 
-def get_cell_labels(cells: Int64Array) -> Int64Array:
-    return cells // math.prod(_CELL_SHAPE[1:])
+def encode_cells(labels: np.ndarray, scores: np.ndarray, others: np.ndarray) -> Int64Array:
+    """scores and others are logits plus LOGIT_LIMIT, or else codes as in _CELL_SHAPE."""
+    return np.ravel_multi_index((labels, scores, others), _CELL_SHAPE)
 
 
 def build_difference(against: float, value: float, variance: float) -> Difference:

@@ -170,11 +170,12 @@ class TargetRows:
         return self._sums.compute_sums()[2] / self.total_weight
 
     def summarize_targets(self) -> Iterator[tuple[TargetScores, Curves]]:
+        hazards = self._incidences.weight_rows() if self._incidences else iter(())
         for index, prediction_sum in enumerate(self._sums.compute_sums()[3:]):
-            if index in self._groups or self._incidences is None:
+            if index in self._groups:
                 yield self._groups[index].summarize_rows()
                 continue
-            histogram, differences = self._incidences.merge_strata(index - len(self._groups))
+            histogram, differences = next(hazards)
             scores, curves = _summarize_histogram(histogram)
             # The observed incidence is an estimate for all rows, also the censored ones.
             rate = prediction_sum / self.total_weight
