@@ -25,21 +25,34 @@ def resolve_constraints(
     return tuple(sorted(constraints.values(), key=lambda item: item.index))
 
 
+def list_default_targets(data: DataSummary) -> tuple[str, ...]:
+    """Return the default of model.monotonic_targets: all labels, and the first event."""
+    labels, events = _list_labels_and_events(data)
+    return tuple(sorted({*labels, *events[:1]}))
+
+
 def resolve_monotonic_targets(names: Sequence[str], data: DataSummary) -> tuple[str, ...]:
-    """Return the labels and the event that follow the constraints; by default, the first event."""
+    """Return the labels and the event that follow the constraints."""
     if not data.targets:
         if names:
             raise InputError(f"model.monotonic_targets = {list(names)} needs several targets")
         return ()
-    labels = [item.name or "" for item in data.targets if not item.event]
-    events = list(dict.fromkeys(item.event for item in data.targets if item.event))
+    labels, events = _list_labels_and_events(data)
     for name in (name for name in names if name not in (*labels, *events)):
         raise InputError(
             f"model.monotonic_targets names {name!r}, which is neither one of the labels "
             f"{labels[:_MAX_LISTED_NAME_COUNT]} nor one of the events {events}"
         )
-    names = sorted(set(names) or {*labels, *events[:1]} - {*events[1:]})
-    if len(named_events := [name for name in names if name in events]) > 1:
+    defaults = list_default_targets(data)
+    # Release 0.2.0 left those labels unconstrained, and a job file must not change its hash.
+    if not names and (shared := sorted({*labels} & {*events[1:]})):
+        raise InputError(
+            f"the labels {shared} have the names of events, so model.monotonic needs "
+            f"model.monotonic_targets. Write {list(defaults)} to constrain them, or leave them out "
+            "of that list to repeat a job of release 0.2.0"
+        )
+    names = sorted(set(names or defaults))
+    if len(named_events := [name for name in names if name in {*events} - {*labels}]) > 1:
         raise InputError(
             f"model.monotonic_targets names the events {named_events}, but can have only one: "
             "its incidence rises only if those of the competing events may fall"
@@ -55,11 +68,19 @@ def list_target_signs(job: Job) -> list[int]:
     names, targets = job.model.monotonic_targets or (), job.data.targets or ()
     if not names:
         return [1] * (len(targets) or 1)
-    competing_sign = -any(item.event in names for item in targets)
+    labels, events = _list_labels_and_events(job.data)
+    # Beside another event, a name that is also a label's means only the label.
+    event = min((x for x in events if x in names), key=labels.__contains__, default=None)
+    competing_sign = -(event is not None)
     return [
-        1 if (item.event or item.name) in names else competing_sign if item.event else 0
+        (1 if item.event == event else competing_sign) if item.event else int(item.name in names)
         for item in targets
     ]
+
+
+def _list_labels_and_events(data: DataSummary) -> tuple[list[str], list[str]]:
+    labels = [item.name or "" for item in data.targets or () if not item.event]
+    return labels, list(dict.fromkeys(item.event for item in data.targets or () if item.event))
 
 
 def describe_constraints(constraints: Iterable[Constraint]) -> dict[str, Direction]:

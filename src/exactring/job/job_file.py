@@ -131,6 +131,7 @@ class OptimizerSection(Spec, frozen=True, kw_only=True):
     forward_sampling: bool | None = None
     pilot: PilotSection | None = None
     sampling_threshold: Decimal | None = None
+    headroom_bits: Annotated[int, Meta(ge=0, le=8)] | None = None
 
 
 class JobFile(Spec, frozen=True, kw_only=True):
@@ -288,7 +289,8 @@ def _resolve_model(
     indices = [item.index for item in constraints]
     if len(set(indices)) < len(indices) or max(indices, default=-1) >= data.numeric_column_count:
         raise InputError(f"model.monotonic has the invalid column indices {indices}")
-    targets = resolve_monotonic_targets(model.monotonic_targets, data)
+    is_needed = constraints or model.monotonic_targets
+    targets = resolve_monotonic_targets(model.monotonic_targets, data) if is_needed else ()
     if model.monotonic_targets and not constraints:
         raise InputError(f"model.monotonic_targets = {list(targets)} needs model.monotonic")
     columns = resolve_columns(model.columns, numeric_indices, data)
@@ -313,7 +315,7 @@ def _resolve_optimizer(
     if optimizer.has_muon:
         algorithm = section.algorithm or choose_algorithm(job_file.global_batch_size)
     else:
-        keys = "algorithm", "hidden_learning_rate", "level_learning_rate", "beta1"
+        keys = "algorithm", "hidden_learning_rate", "level_learning_rate", "beta1", "headroom_bits"
         _refuse_newer_keys("optimizer", section, keys, 3)
     if rate is None:
         sizes = job_file.steps, sum(job_file.model.hidden_sizes)
@@ -365,6 +367,7 @@ def _resolve_algorithm(
         # The decay of level tables follows learning_rate, so it does not limit their own rate.
         decay = Decimal(0) if prefix == "level" else spec.weight_decay
         rates[name] = _check_rate(f"optimizer.{name}", rate, decay)
+    spec = msgspec.structs.replace(spec, headroom_bits=section.headroom_bits or msgspec.UNSET)
     return msgspec.structs.replace(spec, algorithm=algorithm, beta1=beta1.normalize(), **rates)
 
 

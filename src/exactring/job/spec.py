@@ -89,7 +89,7 @@ class DataSummary(Spec, frozen=True, kw_only=True):
     categorical_names: tuple[str, ...]
     categorical_cardinalities: tuple[int, ...]  # embedding rows, reserved ones included
     has_weights: bool = False
-    excluded_ranges: tuple[tuple[int, int], ...] = ()  # excluded by `prepare`; never scheduled
+    excluded_ranges: tuple[tuple[Index, Index], ...] = ()  # excluded by `prepare`; never scheduled
     excluded_records: RecordSet | UnsetType = UNSET  # instead of many excluded_ranges
     # Of the included (negative, positive) records, in a format 2 dataset with a weight column.
     weight_sums: tuple[int, int] | UnsetType = UNSET
@@ -211,6 +211,7 @@ class OptimizerSpec(Spec, frozen=True, kw_only=True):
     hidden_learning_rate: Decimal | UnsetType = UNSET
     level_learning_rate: Decimal | UnsetType = UNSET
     beta1: Decimal | UnsetType = UNSET
+    headroom_bits: Annotated[int, Meta(ge=1, le=8)] | UnsetType = UNSET  # UNSET instead of 0
 
 
 class Job(Spec, frozen=True, kw_only=True):

@@ -3,6 +3,7 @@
 import json
 import math
 import os
+import tempfile
 from collections.abc import Callable, Sequence
 from decimal import Decimal
 from pathlib import Path
@@ -16,7 +17,7 @@ from exactring.datasets.bundle_files import check_outside_bundles
 from exactring.datasets.manifest import read_data_summary, read_manifest
 from exactring.datasets.source import open_source
 from exactring.datasets.target_summary import describe_targets
-from exactring.errors import InputError
+from exactring.errors import InputError, OverflowRefusal
 from exactring.ingest.options import normalize_name
 from exactring.job.arrays import Batch
 from exactring.job.column_selection import list_selected_names
@@ -102,10 +103,17 @@ def write_job_file(
         validation = CrossValidation(data, _read_included_records(job, dataset))
         search = LocalSearch(validation, trial_count, record_trial)
         settings = search.find_settings(settings, data)
+        if scores and not any(math.isfinite(item.log_loss) for item in scores.values()):
+            raise OverflowRefusal(
+                f"each of the {len(scores)} trials on {dataset} overflowed, so no job was written; "
+                "check the sample weights, or pass --trials 0 and lower the learning rates"
+            )
         if scores:
             settings, job = _confirm_settings(settings, scores, validation, dataset)
     job, score = scale_job(job, target_worker_count), scores.get(settings)
     score = score if score and math.isfinite(score.log_loss) else None
+    # As `train` loads it, with the counts that depend on the excluded records.
+    job_hash = hash_job(load_job_text(_format_job(job, settings, str(dataset.resolve()), "")))
     with write_output_file(output_path, is_exclusive=True) as file:
         file.write(
             _format_job(
@@ -116,7 +124,7 @@ def write_job_file(
             ).encode()
         )
     return InitResult(
-        job_hash=hash_job(job),
+        job_hash=job_hash,
         steps=job.steps,
         global_batch_size=job.global_batch_size,
         parameter_count=Layout(job).parameter_count,
@@ -124,6 +132,15 @@ def write_job_file(
         validation_log_loss=score.log_loss if score else None,
         validation_auc=score.auc if score else None,
     )
+
+
+def load_job_text(text: str) -> Job:
+    """Raise InputError for a job file that `train` would refuse. Its paths must be absolute."""
+    from exactring.audit.run_settings import load_job_or_bundle
+
+    with tempfile.TemporaryDirectory(prefix="exactring-") as name:
+        (draft_path := Path(name) / "job.toml").write_text(text, "utf-8")
+        return load_job_or_bundle(draft_path)[0]
 
 
 def _count_record_bytes(job: Job) -> int:

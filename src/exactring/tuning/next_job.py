@@ -1,7 +1,6 @@
 """The job file of `init --warm-start`: a bundle's settings, for a later dataset."""
 
 import math
-import tempfile
 from collections.abc import Iterator, Sequence
 from decimal import Decimal
 from fractions import Fraction
@@ -10,11 +9,10 @@ from typing import Any
 
 from msgspec.structs import replace
 
-from exactring.audit.run_settings import load_job_or_bundle
 from exactring.audit.warm_start import can_warm_start
 from exactring.datasets.manifest import read_data_summary
 from exactring.errors import InputError
-from exactring.job.constraints import describe_constraints
+from exactring.job.constraints import describe_constraints, list_default_targets
 from exactring.job.default_rates import MIN_LEARNING_RATE
 from exactring.job.hashes import hash_job
 from exactring.job.job_file import (
@@ -32,10 +30,12 @@ from exactring.tuning.job_writer import (
     format_relative_path,
     format_target_comments,
     format_toml_value,
+    load_job_text,
     normalize_targets,
     read_constraints,
 )
 from exactring.tuning.large_batch import scale_job
+from exactring.tuning.settings import choose_headroom_bits
 from exactring.tuning.upgrade import upgrade_job
 
 _RATE_DIVISOR = 4
@@ -64,13 +64,17 @@ def write_next_job_file(
     table = _choose_table(parent, data.included_count, target_worker_count)
     names = {item.event or item.name for item in data.targets or ()}
     kept = [name for name in table["model"].pop("monotonic_targets", ()) if name in names]
+    if parent.model.monotonic and {*kept} == {*list_default_targets(parent.data)} & names:
+        kept = list(list_default_targets(data))  # also the targets that this dataset adds
+    if headroom_bits := max(choose_headroom_bits(data), parent.optimizer.headroom_bits or 0):
+        table["optimizer"]["headroom_bits"] = headroom_bits
     if targets := normalize_targets(monotonic_targets) or kept:
         table["model"]["monotonic_targets"] = targets
     if constraints := read_constraints(dataset, increasing, decreasing):
         table["model"]["monotonic"] = describe_constraints(constraints)  # must be the bundle's
     table["data"]["path"] = str(dataset.resolve())
     table["model"]["warm_start"] = str(bundle_directory.resolve())
-    job = _load_table(table)
+    job = load_job_text("".join(_format_table(table)))
     table["data"]["path"] = format_relative_path(dataset, output_path)
     table["model"]["warm_start"] = format_relative_path(bundle_directory, output_path)
     count = job.data.included_count
@@ -115,13 +119,6 @@ def _divide_rates(table: dict[str, Any], divisor: int) -> dict[str, Any]:
         rate = round(optimizer[name] / Decimal(divisor), MAX_DECIMAL_PLACES).normalize()
         optimizer[name] = max(rate, Decimal(MIN_LEARNING_RATE))
     return table | {"optimizer": optimizer}
-
-
-def _load_table(table: dict[str, Any]) -> Job:
-    """Raise InputError for a job file that `train` would refuse."""
-    with tempfile.TemporaryDirectory(prefix="exactring-") as name:
-        (draft_path := Path(name) / "job.toml").write_text("".join(_format_table(table)), "utf-8")
-        return load_job_or_bundle(draft_path)[0]
 
 
 def _format_table(table: dict[str, Any]) -> Iterator[str]:

@@ -6,7 +6,7 @@ from decimal import Decimal
 from fractions import Fraction
 from typing import NamedTuple
 
-from exactring.job.constraints import describe_constraints, index_constraints
+from exactring.job.constraints import describe_constraints, index_constraints, list_default_targets
 from exactring.job.default_rates import (
     RATE_FACTORS,
     Algorithm,
@@ -130,6 +130,11 @@ def choose_selection_settings(settings: Settings, data: DataSummary) -> Settings
     )
 
 
+def choose_headroom_bits(data: DataSummary) -> int:
+    """The gradients of correlated targets add up. Those of up to eight need no extra range."""
+    return max(0, (len(data.targets or ()) - 1).bit_length() - 3)
+
+
 def build_job(
     settings: Settings, data: DataSummary, columns: Mapping[str, int] | None = None
 ) -> Job:
@@ -151,7 +156,8 @@ def build_job(
             dropout=settings.dropout,
             column_dropout=settings.column_dropout,
             monotonic=describe_constraints(settings.monotonic),
-            monotonic_targets=settings.monotonic_targets,
+            monotonic_targets=settings.monotonic_targets
+            or (list_default_targets(data) if settings.monotonic else ()),
             columns=tuple(columns or ()),
         ),
         optimizer=OptimizerSection(
@@ -166,6 +172,7 @@ def build_job(
                 embedding_rate * settings.embedding_rate_factor, Decimal(1)
             ),
             input_epsilon=settings.input_epsilon,
+            headroom_bits=choose_headroom_bits(data),
         ),
     )
     indices = columns or index_constraints(settings.monotonic)

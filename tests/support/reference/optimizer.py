@@ -109,6 +109,8 @@ def compute_coefficients(model, tensor, step):
         headroom = 6
     else:
         headroom = min(max(17 - batch_bits, 0), 6) if model.version == 3 else 3
+    if not tensor.name.startswith("output."):
+        headroom += optimizer.get("headroom_bits", 0)
     total_shift = max(tensor.sum_fraction + batch_bits + headroom - 28, -5)
     step_scale, decay_scale, epsilon_bits = _compute_scales(model, tensor)
     return Coefficients(

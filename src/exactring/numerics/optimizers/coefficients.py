@@ -133,6 +133,8 @@ def _compute_gradient_scale(job: Job, tensor: Tensor) -> tuple[int, int, int]:
     size, and the remaining factor between 1/2 and 1 only changes epsilon.
     """
     fraction = GRADIENT_FRACTION - _get_headroom_bits(job, tensor)
+    if tensor.kind == "embedding" or tensor.layer_index != len(job.model.hidden_sizes):
+        fraction -= job.optimizer.headroom_bits or 0  # these gradients are sums over the targets
     shift = tensor.sum_fraction + (job.global_batch_size - 1).bit_length() - fraction
     right_shift, left_shift = max(shift, 0), min(max(-shift, 0), _MAX_GRADIENT_LEFT_SHIFT)
     return right_shift, left_shift, GRADIENT_LIMIT << right_shift >> left_shift
