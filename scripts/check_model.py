@@ -10,6 +10,7 @@ This file deliberately shares no code with the product: it follows docs/referenc
 import hashlib
 import json
 import os
+import re
 import struct
 import sys
 
@@ -47,8 +48,8 @@ def hash_chunk(data):
 
 def hash_tensor(file, name, row_count, column_count):
     """Hash the tensor at the file's position."""
-    if name.startswith("embedding."):
-        height, width = 65536 // column_count, column_count
+    if re.fullmatch(r"(pilot\.)?(embedding\.\d+|output\.weight)", name):
+        height, width = max(1, 65536 // column_count), 65536
     else:
         height, width = (1, 65536) if row_count == 1 else (256, 256)
     digest = hashlib.sha256(name.encode() + struct.pack("<xQQ", row_count, column_count))

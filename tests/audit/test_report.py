@@ -160,7 +160,9 @@ def test_the_verdict_counts_the_replayed_intervals(bundle, tmp_path):
     with pytest.raises(InputError, match="another ledger"):
         write_report(bundle, output, replay_directories=[first])
     replay_bundle(bundle, tmp_path / "third")
-    assert "differs" in write_report(bundle, output, replay_directories=[tmp_path / "third"])
+    with pytest.raises(MismatchError, match="differs"):
+        write_report(bundle, output, replay_directories=[tmp_path / "third"])
+    assert "A replay differs" in output.read_text()
 
 
 def test_training_records_are_labelled_and_need_the_dataset(bundle, tmp_path):

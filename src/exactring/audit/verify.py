@@ -51,6 +51,7 @@ from exactring.saved_state.weights import (
     read_bundle_masters,
     read_checkpoint_states,
 )
+from exactring.storage.blob_store import MAX_BLOB_BYTES
 from exactring.storage.checkpoints.model_file import MODEL_FILE_NAME
 from exactring.storage.ledger.entry import LedgerEntry, link_entry
 from exactring.system.background import ThreadExecutor
@@ -59,7 +60,6 @@ ExpectedHashes = str | Collection[str] | None
 State = TypeVar("State", bytes, bytes | memoryview)
 
 _BITMAP_BLOCK_BYTES = 4 << 20
-_MAX_EXCLUSION_LIST_BYTES = 8 << 30
 UNCOVERED_CONTENT_NOTE = (
     "Exclusion reasons and events are NOT verified, nor is the lineage: no ledger hash covers "
     "them. Only a trusted bundle hash or a signature by a known key does."
@@ -352,7 +352,7 @@ def _check_other_files(bundle: Bundle) -> None:
                 raise MismatchError(
                     f"{bundle.directory / name} of the lineage is missing or altered"
                 )
-            limits[name] = _MAX_EXCLUSION_LIST_BYTES
+            limits[name] = MAX_BLOB_BYTES
     for name in sorted(bundle.checksums.keys() - bundle.checked_names - limits.keys()):
         if not name.endswith(".manifest"):  # manifests are addressed by hash, so others are inert
             raise MismatchError(

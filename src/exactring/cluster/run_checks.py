@@ -3,12 +3,15 @@
 from pathlib import Path
 from typing import get_args
 
+import msgspec
+
 from exactring.cluster.settings import RunSettings
 from exactring.errors import InputError
 from exactring.job.revision import describe_refusal, list_changed_settings
 from exactring.job.spec import Job
 from exactring.object_store import parse_path
 from exactring.step.collective.plan import CheckMode, Collective
+from exactring.storage import blob_store
 from exactring.storage.commit_record import CommitRecord
 
 MIN_FAILURE_TIMEOUT_S = 0.25  # the leader checks heartbeats every 50 ms
@@ -92,6 +95,13 @@ def check_run_settings(run: RunSettings) -> None:
             raise InputError(f"{name} = {choice!r} must be one of {choices}")
     for path in filter(None, (run.paths.dataset, run.paths.warm_start, options.backup_path)):
         encode_path(path)
+    for name, content in (("job", msgspec.json.encode(run.job)), ("lineage", run.lineage)):
+        if len(content) > blob_store.MAX_LOADED_BYTES:
+            raise InputError(
+                f"the {name} has {len(content)} bytes, but a backup or bundle can hold "
+                f"{blob_store.MAX_LOADED_BYTES}; join the exclusions of one column, or give them "
+                "to `prepare`"
+            )
     prove_bounds(run.job, Layout(run.job))
     if run.job.exclusions:  # the workers would refuse an edit only after it has been stored
         Schedule(run.job, open_bitmaps(run.job, run.paths))

@@ -22,6 +22,7 @@ from exactring.datasets.regular_files import (
 from exactring.datasets.stored_lineage import LINEAGE_NAME
 from exactring.errors import InputError, MismatchError
 from exactring.object_store import AccessDeniedError, S3Path
+from exactring.system.files import walk_files
 from exactring.system.hashing import BackgroundHash
 
 Result = TypeVar("Result")
@@ -40,7 +41,9 @@ _FILE_NAME = re.compile(
     r"|checkpoints/step-\d{9}/(all\.chunks|[0-9a-f]{64}\.manifest)"
 )
 _BLOCK_BYTES = 4 << 20
-_MAX_LINEAGE_BYTES = 1 << 30  # it has each digest of a job's excluded values twice
+# check_run_settings accepts a job and a lineage of up to 1 GiB. A bundle has the job indented.
+MAX_JOB_BYTES = 3 << 30
+_MAX_BYTES_BY_NAME = {JOB_NAME: MAX_JOB_BYTES, LINEAGE_NAME: 1 << 30}
 
 
 class HashingReader:
@@ -150,7 +153,10 @@ class BundleFiles:
             )
         self.checked_names.add(name)
 
-    def read_file(self, name: str, max_bytes: int = MAX_DOCUMENT_BYTES) -> bytes:
+    def read_file(self, name: str, max_bytes: int | None = None) -> bytes:
+        if max_bytes is None:
+            max_bytes = _MAX_BYTES_BY_NAME.get(name, MAX_DOCUMENT_BYTES)
+
         def read_content(bundle: BundleFiles) -> bytes:
             with bundle.open_file(name, max_bytes) as file:
                 return file.read(file.byte_count)
@@ -160,8 +166,7 @@ class BundleFiles:
     def read_optional_file(self, name: str) -> bytes:
         """Return no bytes if the file is neither listed nor present."""
         is_present = name in self.checksums or (self.directory / name).exists()
-        max_bytes = _MAX_LINEAGE_BYTES if name == LINEAGE_NAME else MAX_DOCUMENT_BYTES
-        return self.read_file(name, max_bytes) if is_present else b""
+        return self.read_file(name) if is_present else b""
 
     def check_listing(self, streamed_names: Set[str] = frozenset()) -> None:
         """Raise MismatchError for any extra file, or a missing one outside streamed_names."""
@@ -190,7 +195,7 @@ def read_unlisted_file(path: Path, max_bytes: int) -> bytes:
 def list_file_names(directory: Path) -> set[str]:
     """Return the names that CHECKSUMS_NAME must list."""
     names = set()
-    for path in directory.rglob("*"):
+    for path in directory.rglob("*") if isinstance(directory, S3Path) else walk_files(directory):
         if path.is_symlink() or not (path.is_file() or path.is_dir()):
             raise MismatchError(f"{path} is not a regular file or directory")
         if not path.is_file():

@@ -15,6 +15,7 @@ from exactring.audit.report.replay_evidence import ReplayEvidence, read_replay_e
 from exactring.audit.verify import Verification, check_bundle
 from exactring.cluster.status import Status
 from exactring.cluster.validation_log import VALIDATION_EVENT, VALIDATION_STARTED_EVENT
+from exactring.datasets.manifest import hash_manifest, read_manifest
 from exactring.datasets.source import open_source
 from exactring.datasets.stored_lineage import SourceRecord
 from exactring.datasets.synthetic import SyntheticSource
@@ -125,6 +126,13 @@ def _measure_quality(
 ) -> Quality | None:
     """Use the best labelled rows that are available."""
     job = model.job
+    if dataset is not None and job.data.dataset_hash is not None:
+        actual_hash = hash_manifest(read_manifest(dataset))
+        if actual_hash != job.data.dataset_hash:
+            raise MismatchError(
+                f"the data differs from the job's: {dataset} has dataset hash {actual_hash}, "
+                f"expected {job.data.dataset_hash}"
+            )
     if holdout is not None:
         with Model(source, saved_model=model) as scorer:
             return measure_holdout(scorer, holdout, _sample_training(source, job, dataset))

@@ -18,7 +18,7 @@ from exactring.audit.report.model_facts import find_partition_window
 from exactring.audit.report.verdict import decide_verdict
 from exactring.datasets.manifest import MAX_TARGET_COUNT
 from exactring.datasets.stored_lineage import SourceRecord
-from exactring.errors import InputError
+from exactring.errors import InputError, MismatchError
 from exactring.ingest.options import Dialect
 from exactring.ingest.sources.listing import Inputs
 from exactring.job.column_selection import list_selected_names
@@ -77,7 +77,8 @@ def write_report(
     """Write the page and return its verdict. inputs are labelled rows for ROC and calibration.
 
     Calibration is also shown for each value of segment_columns. dataset, by default where the run
-    read it, has the training records for the stability index.
+    read it, has the training records for the stability index. If a replay differs, it writes the
+    page and raises MismatchError.
     """
     if segment_columns and inputs is None:
         raise InputError(f"--by {segment_columns[0]} needs a file of labelled rows")
@@ -92,7 +93,10 @@ def write_report(
     content = render_page(facts)
     with write_output_file(output_path) as file:
         file.write(content)
-    return decide_verdict(facts).title
+    verdict = decide_verdict(facts)
+    if verdict.level == "failed":
+        raise MismatchError(f"{output_path}: {verdict.title}: {verdict.details[0]}")
+    return verdict.title
 
 
 def render_page(facts: Facts) -> bytes:

@@ -11,6 +11,7 @@ from exactring.cluster.settings import RunSettings
 from exactring.errors import InputError, MismatchError
 from exactring.job.layout import Layout
 from exactring.job.spec import Job
+from exactring.object_store.transient_errors import is_transient_error
 from exactring.replay.replay_directory import format_replay_id
 from exactring.replay.result import RESULT_NAME, read_replay_result
 from exactring.saved_state.bundle import Bundle
@@ -89,6 +90,8 @@ def read_replay_evidence(
         if has_chunks:
             _check_chunks(directory, history, own_checkpoints)
     except (InputError, UnavailableError, ChunkUnavailableError, MismatchError) as error:
+        if is_transient_error(error) or isinstance(error.__cause__, PermissionError):
+            raise
         raise MismatchError(
             f"--replay {directory} does not support its {RESULT_NAME}: {error}"
         ) from error
