@@ -1,6 +1,7 @@
 """`prepare`, `rebuild`, `evaluate` and `predict` on tables that change between the commands."""
 
 import shutil
+from contextlib import nullcontext
 
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -146,3 +147,17 @@ def test_later_iceberg_snapshot_may_rewrite_one_file_in_each_commit(tmp_path):
     snapshot = table.current_snapshot().snapshot_id
     result = rebuild_dataset(bundle, root, tmp_path / "rebuilt", snapshot=snapshot)
     assert len(result.unmatched_sources) == len(parts)
+
+
+@pytest.mark.parametrize("position", [7, 8])
+def test_a_deletion_vector_may_be_in_any_file(tmp_path, position):
+    root, configuration = tmp_path / "loans", {"delta.enableDeletionVectors": "true"}
+    for number in range(2):
+        write_deltalake(root, build_rows(number), mode="append", configuration=configuration)
+    bundle = build_bundle(tmp_path, root, excluded_rows=[(7, 8)])
+    name = read_dataset_lineage(tmp_path / "dataset").sources[0].name
+    [action] = [x for x in list_delta_actions(root, "add") if name.endswith(x["path"])]
+    add_deletion_vector(root, action, [position])
+    with nullcontext() if position == 7 else pytest.raises(MismatchError):
+        result = rebuild_dataset(bundle, root, tmp_path / "rebuilt", snapshot=2)
+        assert result.unmatched_sources == [name]

@@ -1,6 +1,6 @@
 """`rebuild`: a bundle's dataset from its source files."""
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import NamedTuple
 
@@ -24,7 +24,7 @@ from exactring.ingest.rebuild.pairing import (
     guess_pairing,
 )
 from exactring.ingest.rebuild.verifier import RebuildVerifier, list_attempts
-from exactring.ingest.sources.listing import Inputs
+from exactring.ingest.sources.listing import Inputs, Source
 from exactring.ingest.sources.worker_paths import locate_sources
 from exactring.object_store import parse_path
 from exactring.saved_state.bundle import PREPROCESSING_NAME, Bundle
@@ -64,7 +64,7 @@ def rebuild_dataset(
     files = list_input_files(inputs, lineage.snapshots, snapshot)
     if claims.manifest.format_version > 3 and (guess := guess_pairing(lineage.sources, files)):
         result = _try_pairing(
-            claims, guess, output_directory, worker_count, scheduler, is_guess=True
+            claims, guess, files, output_directory, worker_count, scheduler, is_guess=True
         )
         if isinstance(result, RebuildResult):
             return result
@@ -81,7 +81,7 @@ def rebuild_dataset(
         if edited and (is_incomplete or not (is_editable and any(x.source for x in pairing))):
             messages.append(_describe_absent(lineage, edited))
             continue
-        result = _try_pairing(claims, pairing, output_directory, worker_count, scheduler)
+        result = _try_pairing(claims, pairing, files, output_directory, worker_count, scheduler)
         if isinstance(result, RebuildResult):
             return result
         if isinstance(result.error, InputError) and not edited:
@@ -102,6 +102,7 @@ def rebuild_dataset(
 def _try_pairing(
     claims: Claims,
     pairing: Pairing,
+    files: Sequence[tuple[Source, bool]],
     output_directory: Path,
     worker_count: int | None,
     scheduler: str | None,
@@ -109,7 +110,7 @@ def _try_pairing(
 ) -> RebuildResult | _Failure:
     sources, failures = [item.source for item in pairing if item.source], []
     attempts: Iterator[tuple[Dialect, RebuildVerifier | FrozenVerifier]] = (
-        list_attempts(claims, pairing, worker_count, scheduler)
+        list_attempts(claims, pairing, [x for x, _ in files], worker_count, scheduler)
         if claims.manifest.format_version > 3
         else list_frozen_attempts(claims, pairing, worker_count)
     )
@@ -141,7 +142,8 @@ def _try_pairing(
 
 def _classify_error(error: Exception, has_dataset_hash: bool) -> _Failure:
     """Raises error if no other attempt can help, or if it says nothing about the rows."""
-    is_unreadable = isinstance(error.__cause__, OSError | NotImplementedError)
+    cause = error.__cause__  # a decoder's OSError for corrupt data has no errno
+    is_unreadable = isinstance(cause, NotImplementedError) or bool(getattr(cause, "errno", None))
     is_unwritable = isinstance(error, InputError) and has_dataset_hash
     if isinstance(error, FalseLineageError | EngineUsageError) or is_unreadable or is_unwritable:
         raise error

@@ -46,6 +46,7 @@ class TableSnapshot(msgspec.Struct, frozen=True, kw_only=True):
     schema_id: int | None = None  # of Iceberg
     first_source: Index
     source_count: Index
+    unread_count: Index | msgspec.UnsetType = msgspec.UNSET  # files that `rebuild --snapshot` left
 
 
 class SourceRecord(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
@@ -57,6 +58,7 @@ class SourceRecord(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True
     records: tuple[Index, Index] | None = None  # format 4: the range of its global indices
     included_count: Index | None = None  # format 4
     cell_hashes: CellHashes | None = None  # of reader version 4, if any record is excluded
+    is_substitute: bool = False  # `rebuild` read it for a file whose excluded records were erased
 
     @property
     def is_wholly_excluded(self) -> bool:

@@ -10,7 +10,7 @@ from exactring.datasets.manifest import ValueRules
 from exactring.datasets.stored_notation import copy_date_rules
 from exactring.datasets.stored_schema import StoredSchema
 from exactring.ingest.distributions.drift import DriftCheck
-from exactring.ingest.fit.labels import LabelValues
+from exactring.ingest.fit.labels import LabelValues, list_other_labels
 from exactring.ingest.fit.vocabularies.stored import StoredVocabularies
 from exactring.ingest.keys.plan import CarriedExclusions
 from exactring.ingest.options import PrepareOptions, normalize_name
@@ -47,12 +47,18 @@ class ParentPackage:
     def describe_labels(
         self, options: PrepareOptions, positive_labels: tuple[str, ...]
     ) -> LabelValues:
-        """The stored negative labels apply unless the label or its positive values have changed."""
+        """If the positive values have changed, all stored labels of the column are known."""
         stored = self.files.preprocessing
         check = DriftCheck(self.files.profile, options.allow_unknown)
         if stored.targets or (normalize_name(options.get_first_target()), positive_labels) != (
             stored.label,
             stored.positive_labels,
         ):
-            return LabelValues(positive_labels)
+            name = normalize_name(options.get_first_target())
+            known = [x for x in stored.list_targets() if x.column == name and x.negative_labels]
+            if not (known and positive_labels) or name in check.allowed_label_names:
+                return LabelValues(positive_labels)
+            earlier = known[0].positive_labels, known[0].negative_labels
+            labels = list_other_labels(*earlier, positive_labels)
+            return LabelValues(positive_labels, labels, labels)
         return LabelValues(positive_labels, check.negative_labels, check.distinct_labels)

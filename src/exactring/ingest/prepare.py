@@ -31,6 +31,7 @@ from exactring.ingest.dataset_output import (
 from exactring.ingest.encode.commit import write_records
 from exactring.ingest.encode.part_writer import FORMAT_VERSION, PartPlan
 from exactring.ingest.fingerprint import compute_fingerprint
+from exactring.ingest.fit.checks.duration_units import check_duration_unit
 from exactring.ingest.fit.stage import fit_preprocessing
 from exactring.ingest.fit.vocabularies.stage import store_vocabulary_files
 from exactring.ingest.keys.accounting import (
@@ -124,7 +125,11 @@ def _run_stages(
             parent.schema,
             carried and carried.exclusions,
         )
-        original = rebuild and (rebuild.claims.lineage.dataset_hash, rebuild.locator[1:])
+        original = rebuild and (
+            rebuild.claims.lineage.dataset_hash,
+            rebuild.claims.exclusions,
+            rebuild.locator[1:],
+        )
         fingerprint = compute_fingerprint(sources, (options, dialect, inherited, original))
         owner, store_directory = read_part_owner(root), None
         if engine.is_distributed and isinstance(output, S3Path):
@@ -165,6 +170,9 @@ def _run_stages(
         report_inferences(read_plan, warn)
 
         evidence = [item for scan in scanned.scans for item in scan.result.key_evidence]
+        if rebuild:
+            row_counts = [x.row_count for scan in scanned.scans for x in scan.result.read_evidence]
+            rebuild.check_row_counts([x.source_index for x in read_plan.splits], row_counts)
         hashes = merge_split_hashes(read_plan, [x for s in scanned.scans for x in s.result.hashes])
         if rebuild:
             hashes, account, key_types = rebuild.check_input(hashes), None, rebuild.get_key_types()
@@ -182,6 +190,13 @@ def _run_stages(
             runner, scanned, fitted, part_plan, options, profile, warn
         )
 
+        if not rebuild:
+            earlier, names = parent.files.manifest if parent else None, read_plan.spellings
+            allowed_names = options.allow_unknown
+            check_duration_unit(
+                manifest, fitted.target_evidence, earlier, allowed_names, names, warn
+            )
+
         start_phase("lineage")
         store_vocabularies = functools.partial(store_vocabulary_files, engine, fitted.vocabularies)
         if store_directory:
@@ -194,7 +209,8 @@ def _run_stages(
         if rebuild:
             retained = list_retained_records(evidence)
             rebuild.check_dataset(directory, part_plan.part_directory, manifest, retained)
-            copy_dataset_exclusions(rebuild.get_carried_exclusions(), directory)
+            rebuild.check_excluded_records([x.result.unselected_records for x in scanned.scans])
+            copy_dataset_exclusions(rebuild.get_dataset_exclusions(), directory)
             lineage = rebuild.complete_lineage(lineage)
         elif account:
             write_exclusions(account, directory)

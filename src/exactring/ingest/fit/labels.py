@@ -56,3 +56,10 @@ def check_classes(manifest: Manifest, seen_labels: set[str], spelling: str, warn
         warn(message)
     if manifest.positive_count in (0, manifest.included_count):
         warn(f"all records have the same label in column {spelling!r}")
+
+
+def list_other_labels(
+    stored_positives: Sequence[str], stored_negatives: Sequence[str], positives: Sequence[str]
+) -> tuple[str, ...]:
+    """Return the labels that an earlier dataset knew, and that are negative with positives."""
+    return tuple(sorted({*stored_positives, *stored_negatives} - {*positives}))

@@ -81,6 +81,9 @@ def fit_preprocessing(
         for message in result.warnings:
             warn(message)
     positive_labels, stored_labels, _ = plan.label_values
+    stored = parent.files.preprocessing if parent else None
+    if stored and (stored.targets or positive_labels != stored.positive_labels):
+        stored_labels = None  # they were only known values
     negative_labels = sorted({*seen_labels, *(stored_labels or ())} - {*positive_labels})
     preprocessing = Preprocessing(
         label=plan.label,

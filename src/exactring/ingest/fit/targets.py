@@ -18,7 +18,8 @@ def fit_targets(
 ) -> tuple[Target, ...]:
     targets = []
     for item in plan.targets:
-        negatives = {*evidence.labels[item.column], *item.negative_labels} - {*item.positive_labels}
+        stored = () if item.column in plan.redefined_names else item.negative_labels
+        negatives = {*evidence.labels[item.column], *stored} - {*item.positive_labels}
         labels = tuple(sorted(negatives)) if item.positive_labels else ()
         targets.append(replace(item, negative_labels=labels))
     if (layout := plan.hazards) is None:

@@ -16,6 +16,7 @@ from exactring.engines.engine import map_chunks
 from exactring.engines.selection import open_engine
 from exactring.errors import InputError, MismatchError
 from exactring.ingest.options import Dialect, PrepareOptions
+from exactring.ingest.rebuild.exclusion_options import decode_exclusion_options
 from exactring.ingest.rebuild.pairing import PairedSource, Pairing
 from exactring.ingest.sources.binary_uuids import list_byte_columns
 from exactring.ingest.sources.listing import Source
@@ -40,6 +41,13 @@ class Claims(NamedTuple):
     excluded: ExcludedRecords  # by `prepare`
     skipped: ExcludedRecords  # by `prepare` or the job
     has_job_exclusions: bool
+
+    @property
+    def may_omit_input(self) -> bool:
+        """The `rebuild` of release 0.2.0 recorded no exclusion option, and no unread file."""
+        recorded = decode_exclusion_options(self.lineage)
+        has_options = recorded.excluded_filters or recorded.excluded_rows
+        return self.lineage.exactring_version in ("0.1.0", "0.2.0") and not has_options
 
 
 def decode_options(

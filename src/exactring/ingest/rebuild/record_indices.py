@@ -1,6 +1,6 @@
 """The global indices of the rows of files from which excluded records may have been deleted."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import replace
 from typing import NamedTuple
 
@@ -12,6 +12,7 @@ from exactring.ingest.keys.selection import Selection
 from exactring.ingest.sources.chunk import Chunk, Mask
 from exactring.job.arrays import Int64Array
 from exactring.numerics.sampling.excluded_records import ExcludedRecords
+from exactring.numerics.sampling.ranges import convert_ranges_to_mask, merge_ranges
 
 MAX_DELETED_RECORD_COUNT = 1 << 18  # in one chunk; each needs the memory of an encoded record
 
@@ -38,6 +39,9 @@ class RecordLocator(NamedTuple):
     excluded: ExcludedRecords
     layouts: Sequence[SourceLayout]  # by source index
     keeps_blank_rows: bool
+    recorded_rows: Int64Array = merge_ranges(
+        []
+    )  # the merged ranges of the lineage's --exclude-rows
 
     @property
     def has_exclusions(self) -> bool:
@@ -52,6 +56,24 @@ class RecordLocator(NamedTuple):
             indices = self._find_indices(chunk, np.arange(chunk.row_count))
             mask &= (records.start <= indices) & (indices < records.stop)
         return mask
+
+    def find_unselected_record(
+        self, chunk: Chunk, match_included_rows: Callable[[Chunk], Mask]
+    ) -> int | None:
+        """Return the first excluded record with a row in chunk that no recorded exclusion selects.
+
+        match_included_rows applies the recorded exclusions by value.
+        """
+        layout = self.layouts[chunk.cursor.source_index]
+        if not (layout.has_excluded_rows and self.has_exclusions):
+            return None
+        stop = layout.first_index + chunk.cursor.source_row_count
+        start = stop - chunk.row_count
+        is_unselected = self.excluded.build_mask(start, stop)
+        is_unselected = is_unselected & ~convert_ranges_to_mask(self.recorded_rows, start, stop)
+        if len(rows := np.flatnonzero(is_unselected)) > 0:
+            rows = rows[match_included_rows(chunk.take_rows(rows))]
+        return start + int(rows[0]) if len(rows) > 0 else None
 
     def locate_records(self, chunk: Chunk) -> IncludedRecords:
         records = chunk.record_range or self.find_records(chunk)

@@ -4,6 +4,7 @@ import itertools
 from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
 
+import numpy as np
 from msgspec import UNSET
 from msgspec.structs import replace
 
@@ -13,6 +14,7 @@ from exactring.datasets.stored_lineage import LINEAGE_NAME, DatasetLineage, Sour
 from exactring.errors import MismatchError
 from exactring.ingest.cells.hash_trees import RANGE_ENTRY
 from exactring.ingest.cells.split_hashes import InputHashes
+from exactring.ingest.keys.added_tables import resolve_added_columns
 from exactring.ingest.keys.job_keys import match_job_items
 from exactring.ingest.keys.plan import CarriedExclusions
 from exactring.ingest.options import Dialect, normalize_name
@@ -36,16 +38,32 @@ from exactring.ingest.rebuild.claims import (
 from exactring.ingest.rebuild.exclusion_options import decode_exclusion_options
 from exactring.ingest.rebuild.pairing import Pairing
 from exactring.ingest.rebuild.record_indices import RecordLocator, SourceLayout
+from exactring.ingest.rebuild.snapshot_files import add_unread_counts, count_unread_files
+from exactring.ingest.sources.source import Source
+from exactring.numerics.sampling.ranges import merge_ranges
 
 
 class RebuildVerifier:
-    def __init__(self, claims: Claims, pairing: Pairing, locator: RecordLocator) -> None:
+    def __init__(
+        self,
+        claims: Claims,
+        pairing: Pairing,
+        locator: RecordLocator,
+        unread_counts: Mapping[str, int],
+    ) -> None:
+        """unread_counts is of count_unread_files."""
+        self._unread_counts = unread_counts
         self.claims, self.locator, self._pairing = claims, locator, pairing
         self.is_finished = False  # if so, a later InputError concerns the output and not the rows
         self._differences: list[Difference] = []
+        self._unproved_records: dict[int, int] = {}  # by the index in pairing
 
     def get_carried_exclusions(self) -> CarriedExclusions:
-        """Return those of the dataset. They select no rows here, and are only checked."""
+        """Return those of the run's datasets. They select no rows here, and are only checked."""
+        exclusions, directory = self.get_dataset_exclusions()[:2]
+        return CarriedExclusions(resolve_added_columns(exclusions, directory), directory)
+
+    def get_dataset_exclusions(self) -> CarriedExclusions:
         stored = self.claims.exclusions
         exclusions = replace(stored, items=list_dataset_items(stored), job_items=UNSET)
         return CarriedExclusions(exclusions, self.claims.directory)
@@ -60,12 +78,32 @@ class RebuildVerifier:
             replace(item, record_counts=(*itertools.compress(item.record_counts, sources),))
             for item in original.exclusion_counts
         )
+        are_substitutes = (
+            item.record.is_substitute or not item.is_identical or index in self._unproved_records
+            for index, item in enumerate(self._pairing)
+            if item.source
+        )
+        options = {x: original.options.get(x, []) for x in ("excluded_filters", "excluded_rows")}
         return replace(
             lineage,
+            sources=[
+                replace(item, is_substitute=is_substitute)
+                for item, is_substitute in zip(lineage.sources, are_substitutes, strict=True)
+            ],
+            options=lineage.options | options,
+            snapshots=add_unread_counts(lineage.snapshots, self._unread_counts),
             keeps_blank_rows=self.locator.keeps_blank_rows,
             exclusion_counts=tuple(counts),
             erased_key_counts=original.erased_key_counts,
         )
+
+    def check_row_counts(self, source_indices: Sequence[int], row_counts: Sequence[int]) -> None:
+        """The arguments are by split. Without its expected rows, a record would have no cells."""
+        sources, layouts = [x.source for x in self._pairing if x.source], self.locator.layouts
+        totals = np.bincount(source_indices, row_counts, len(layouts)).astype(np.int64).tolist()
+        for source, layout, total in zip(sources, layouts, totals, strict=True):
+            if total != layout.row_count:
+                raise MismatchError(f"{source.name} has {total} rows, expected {layout.row_count}")
 
     def check_input(self, hashes: InputHashes) -> InputHashes:
         """Compare the result of the scan. Returns it with the records that each file stands for."""
@@ -75,11 +113,11 @@ class RebuildVerifier:
             identities = {(x.sha256, x.deleted_count) for x in (actual, item.record)}
             if item.is_identical and len(identities) > 1:  # guess_pairing was wrong
                 raise MismatchError(f"{source.name} does not have SHA-256 {item.record.sha256}")
-            counts = layout.row_count, item.record.included_count
-            if (actual.row_count, actual.included_count) != counts:
+            if actual.included_count != item.record.included_count:
                 raise MismatchError(
                     f"{source.name} has {actual.row_count} rows with {actual.included_count} "
-                    f"included records, expected {counts[0]} with {counts[1]}"
+                    f"included records, expected {layout.row_count} with "
+                    f"{item.record.included_count}"
                 )
             sources.append(replace(actual, records=item.record.records))
         expected = self.claims.lineage.cell_hashes
@@ -125,6 +163,45 @@ class RebuildVerifier:
                 if is_match.any():
                     raise build_retained_error(column, start + int(is_match.argmax()), False)
 
+    def check_excluded_records(self, unselected: Sequence[Mapping[int, int]]) -> None:
+        """Check that a recorded exclusion selects each excluded record.
+
+        unselected has the result of each scan. An erased record has no cells to compare, so only
+        the lineage's counts can account for it.
+        """
+        claims = self.claims
+        indices = [index for index, item in enumerate(self._pairing) if item.source]
+        found = {indices[x]: record for part in reversed(unselected) for x, record in part.items()}
+        for index, (record, _, is_identical) in enumerate(self._pairing):
+            excluded_count = len(_get_records(record)) - (record.included_count or 0)
+            if is_identical and index not in found:
+                continue
+            if not is_identical and excluded_count <= self._count_recorded_exclusions(index):
+                continue
+            first_index = found.get(index, _get_records(record).start)
+            if record.is_substitute or claims.may_omit_input:
+                self._unproved_records[index] = first_index
+            elif is_identical:
+                raise FalseLineageError(
+                    f"the dataset excludes record {first_index} of {record.name!r}, but no "
+                    f"exclusion in {LINEAGE_NAME} selects it"
+                )
+            else:
+                raise FalseLineageError(
+                    f"the dataset excludes {excluded_count} records of {record.name!r}, but the "
+                    f"exclusions in {LINEAGE_NAME} account for "
+                    f"{self._count_recorded_exclusions(index)}"
+                )
+
+    def _count_recorded_exclusions(self, source_index: int) -> int:
+        records = _get_records(self._pairing[source_index].record)
+        names = self.claims.exclusions.list_columns()
+        counts = (x for x in self.claims.lineage.exclusion_counts if x.column in names)
+        rows = np.clip(self.locator.recorded_rows, records.start, records.stop)
+        return int((rows[:, 1] - rows[:, 0]).sum()) + sum(
+            sum(item.record_counts[source_index : source_index + 1]) for item in counts
+        )
+
     def list_warnings(self) -> list[str]:
         """Return what a success does not prove."""
         warnings, hashes = [], self.claims.lineage.cell_hashes
@@ -137,6 +214,17 @@ class RebuildVerifier:
                     "edited, or converted by the tool that saved it"
                 )
             warnings.append(describe_substitute(item, finding))
+        warnings += (
+            f"the dataset excludes records of {self._pairing[index].record.name!r}, from record "
+            f"{record} on, that no recorded exclusion selects. That is expected only if it came "
+            "from `rebuild`; the original bundle then has the proof"
+            for index, record in self._unproved_records.items()
+        )
+        warnings += (
+            f"{count} files of this snapshot of {location} were not read, so it is not the "
+            "dataset's whole source"
+            for location, count in self._unread_counts.items()
+        )
         filters = decode_exclusion_options(self.claims.lineage).excluded_filters
         names = {normalize_name(item.column) for item in filters}
         names -= self.claims.exclusions.list_columns()
@@ -164,13 +252,18 @@ class RebuildVerifier:
 
 
 def list_attempts(
-    claims: Claims, pairing: Pairing, worker_count: int | None, scheduler: str | None
+    claims: Claims,
+    pairing: Pairing,
+    files: Sequence[Source],
+    worker_count: int | None,
+    scheduler: str | None,
 ) -> Iterator[tuple[Dialect, RebuildVerifier]]:
-    """Yield each way to read the files of pairing."""
+    """Yield each way to read the files of pairing. files has all inputs."""
     _check_lineage(claims)
+    unread_counts = count_unread_files(claims, pairing, files)
     locator = _locate_records(claims, pairing, worker_count, scheduler)
     for dialect in list_dialects(claims, pairing):
-        verifier = RebuildVerifier(claims, pairing, locator)
+        verifier = RebuildVerifier(claims, pairing, locator, unread_counts)
         yield keep_blank_rows(dialect) if locator.keeps_blank_rows else dialect, verifier
 
 
@@ -234,5 +327,7 @@ def _locate_records(
             for index, layout in reversed(list(enumerate(layouts))):
                 layouts[index] = layout._replace(stop_index=stop_index)
                 stop_index = layout.first_index if layout.row_count else stop_index
-            return RecordLocator(claims.excluded, layouts, keeps_blank_rows)
+            rows = decode_exclusion_options(claims.lineage).excluded_rows
+            recorded_rows = merge_ranges([] if isinstance(rows, str) else rows)
+            return RecordLocator(claims.excluded, layouts, keeps_blank_rows, recorded_rows)
     raise MismatchError(messages[0])

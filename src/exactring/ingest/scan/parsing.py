@@ -65,6 +65,11 @@ class ScanPlan:
             return self.locator.match_included_rows(chunk)
         return match_included_rows(self.key_plan, self.read_plan.rules, chunk)
 
+    def find_unselected_record(self, chunk: Chunk) -> int | None:
+        """In a rebuild, return the first excluded record that no recorded exclusion selects."""
+        match_rows = functools.partial(match_included_rows, self.key_plan, self.read_plan.rules)
+        return self.locator.find_unselected_record(chunk, match_rows) if self.locator else None
+
     def select_records(
         self, chunk: Chunk, refuses_cells: bool = True
     ) -> tuple[IncludedRecords, Selection]:

@@ -20,7 +20,7 @@ from exactring.datasets.manifest import MAX_TARGET_COUNT, Preprocessing, Target,
 from exactring.datasets.targets import TargetMatrix
 from exactring.errors import InputError
 from exactring.ingest.fit.diagnosis import ColumnParser
-from exactring.ingest.fit.labels import check_label_count, read_positive_labels
+from exactring.ingest.fit.labels import check_label_count, list_other_labels, read_positive_labels
 from exactring.ingest.options import PrepareOptions, normalize_name
 from exactring.ingest.scan.parsed_rows import ParsedRows
 from exactring.ingest.sources.chunk import Chunk
@@ -40,6 +40,7 @@ class TargetPlan(NamedTuple):
     targets: tuple[Target, ...]  # the labels and fractions
     hazards: HazardLayout | None  # with the events of --preprocessing
     allowed_names: tuple[str, ...]  # the columns that may have new labels or events
+    redefined_names: tuple[str, ...] = ()  # the labels with other positive values than stored
 
     def list_parsers(self) -> list[ColumnParser]:
         parsers: list[ColumnParser] = []
@@ -82,14 +83,17 @@ def plan_targets(
 ) -> TargetPlan:
     """The labels and events that parent stored for the same columns are the only known ones."""
     stored, targets = parent.list_targets() if parent else (), []
-    known = {(x.column, x.positive_labels): x.negative_labels for x in stored if x.kind == "binary"}
+    earlier_labels = {x.column: x for x in stored if x.kind == "binary" and x.positive_labels}
+    redefined_names = []
     for spelling in options.list_labels():
         name, positives = normalize_name(spelling), options.list_positive_labels(spelling)
         labels = read_positive_labels(name, positives, rules, notation)
         target = Target(name=name, kind="binary", column=name, positive_labels=labels)
-        targets.append(
-            msgspec.structs.replace(target, negative_labels=known.get((name, labels), ()))
-        )
+        if labels and (known := earlier_labels.get(name)):
+            negatives = list_other_labels(known.positive_labels, known.negative_labels, labels)
+            target = msgspec.structs.replace(target, negative_labels=negatives)
+            redefined_names += [name] * (labels != known.positive_labels)
+        targets.append(target)
     for name in map(normalize_name, options.fraction_labels):
         targets.append(Target(name=name, kind="fraction", column=name))
     allowed_names, hazards = set(map(normalize_name, options.allow_unknown)), None
@@ -99,7 +103,7 @@ def plan_targets(
         events = earlier.events if earlier and earlier.event_column == columns[0] else ()
         hazards = HazardLayout(*columns, tuple(options.horizons), events, len(targets))
         allowed_names |= set() if events else {columns[0]}
-    return TargetPlan(tuple(targets), hazards, tuple(sorted(allowed_names)))
+    return TargetPlan(tuple(targets), hazards, tuple(sorted(allowed_names)), (*redefined_names,))
 
 
 class TargetParser:

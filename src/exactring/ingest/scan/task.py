@@ -73,6 +73,7 @@ class ScanResult(msgspec.Struct, kw_only=True):
     weight_errors: tuple[np.ndarray, np.ndarray]  # the sums and extremes of WeightRounding
     sample_ranks: np.ndarray  # by numeric feature, the highest result of write_candidates
     written_key_count: int = 0
+    unselected_records: dict[int, int] = {}  # by source index, of find_unselected_record
     excluded_missing_counts: np.ndarray  # by categorical feature; only with --preprocessing
 
 
@@ -100,6 +101,7 @@ class _ChunkResult(NamedTuple):
     sample_ranks: Int64Array | int
     excluded_missing_counts: Int64Array | int
     cells: CellTree
+    unselected_record: int | None
 
 
 def scan_splits(path: Path, plan: ScanPlan, indices: range, max_cache_bytes: int) -> ScanResult:
@@ -185,6 +187,9 @@ class _Scanner:
                 evidence = merge_evidence(evidence, item.read_evidence)
                 keys = key_evidence.merge_evidence(keys, item.selection.evidence)
                 self._add_counts(item)
+                if item.unselected_record is not None:
+                    source_index = self._plan.read_plan.splits[index].source_index
+                    result.unselected_records.setdefault(source_index, item.unselected_record)
                 if result.searched_count > diagnosis.MAX_ROW_COUNT:
                     return False
                 if not result.problems:
@@ -241,7 +246,10 @@ class _Scanner:
         evidence = gather_evidence(
             plan.read_plan, included, None if problems or not rows else rows.features
         )
-        result = _ChunkResult(evidence, selection._replace(keys=[]), problems, 0, 0, cells)
+        unselected = plan.find_unselected_record(chunk)
+        result = _ChunkResult(
+            evidence, selection._replace(keys=[]), problems, 0, 0, cells, unselected
+        )
         if plan.vocabularies is None:
             position = records.first_index, selection.is_included, plan.min_record_count
             return result._replace(sample_ranks=write_candidates(self._writer, values, *position))
