@@ -18,6 +18,7 @@ from exactring.datasets.regular_files import InvalidFileError, open_regular_file
 from exactring.errors import ExactringError
 from exactring.object_store import S3Path
 from exactring.storage.content_checks import read_file_version
+from exactring.storage.page_cache import evict_cached_pages
 from exactring.system.files import (
     create_directory,
     open_output,
@@ -169,14 +170,20 @@ class BlobStore:
         """
         path = self.directory / (blob_hash + _PARTIAL_SUFFIX)
         create_directory(self.directory)
-        with open_output(path, "ab") as file:
-            if file.tell() < part_index * PART_BYTES:
-                return True
-            file.truncate(part_index * PART_BYTES)
-            file.write(content)
-            sync_file(file)
+        try:
+            with open_output(path, "ab") as file:
+                if file.tell() < part_index * PART_BYTES:
+                    return True
+                file.truncate(part_index * PART_BYTES)
+                file.write(content)
+                sync_file(file)
+        except OSError:  # no later fsync writes the pages of a failed one, whichever part they have
+            with suppress(OSError):
+                path.unlink()
+            raise
         if len(content) == PART_BYTES:
             return True
+        evict_cached_pages(path)  # an earlier writer may have died before it deleted the file
         if (checksums := self._compute_checksums(path, blob_hash)) is None:
             path.unlink()
             return False
@@ -195,6 +202,16 @@ class BlobStore:
         if not known_hashes.issuperset(hashes):
             sync_directory(self.directory)  # a writer may have died after its rename
         return tuple(hashes)
+
+    def list_undamaged_hashes(self) -> list[str]:
+        """Return those of the blobs that are intact, or that may be because their read fails."""
+        hashes = []
+        for blob_hash in self.list_stored_hashes():
+            with suppress(OSError):
+                if not self.has_blob(blob_hash):
+                    continue
+            hashes.append(blob_hash)
+        return hashes
 
     def list_stored_hashes(self) -> frozenset[str]:
         """Return those of the complete files, without verifying them."""

@@ -1,6 +1,7 @@
 import os
 import shutil
 from contextlib import closing
+from pathlib import Path
 
 import pytest
 from msgspec.structs import replace
@@ -119,14 +120,14 @@ def test_late_commit_is_stored_while_a_new_generation_deletes_its_step(store, mo
 def test_step_that_is_deleted_during_a_listing_is_left_out(store, monkeypatch):
     for step in (3, 4):
         store.checkpoints.write_chunks(step, [ChunkState(0, hash_chunk_state(b"a"), b"a")])
-    scandir = os.scandir
+    iterdir = Path.iterdir
 
     def delete_and_scan(path):
         if str(path).endswith("step-000000003"):
             os.rename(path, store.checkpoints.directory.with_name("deleted"))
-        return scandir(path)
+        return iterdir(path)
 
-    monkeypatch.setattr(os, "scandir", delete_and_scan)
+    monkeypatch.setattr(Path, "iterdir", delete_and_scan)
     assert list(store.read_machine_state(has_listing=True).listing) == [4]
 
 

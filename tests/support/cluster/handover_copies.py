@@ -24,12 +24,12 @@ def build_chunk(step, index):
 
 
 class DataDirectory:
-    def __init__(self, path, zone, stack):
-        self.path, history = path, Replica(path)
+    def __init__(self, path, zone, stack, is_preemptible=False):
+        self.path, self.is_preemptible, history = path, is_preemptible, Replica(path)
         self.store, disk_id = history.checkpoints, history.open_for_writing()
         history.store_promise(1, "leader", "0" * 64)
         self.receiver, self.peer_registry = (
-            CopyReceiver(path, disk_id),
+            CopyReceiver(path, disk_id, is_preemptible=is_preemptible),
             PeerRegistry(path, (), None),
         )
         endpoint = stack.enter_context(closing(Endpoint("127.0.0.1", 0, None, self._serve_request)))
@@ -53,7 +53,9 @@ class DataDirectory:
 
 @pytest.fixture
 def create_directories(tmp_path):
+    """The last preemptible_count machines are preemptible."""
     with ExitStack() as stack:
-        yield lambda zones: [
-            DataDirectory(tmp_path / f"m{index}", zone, stack) for index, zone in enumerate(zones)
+        yield lambda zones, preemptible_count=0: [
+            DataDirectory(tmp_path / f"m{i}", zone, stack, i >= len(zones) - preemptible_count)
+            for i, zone in enumerate(zones)
         ]

@@ -25,6 +25,7 @@ class RunListing(Struct, frozen=True):
     promise: tuple[Natural, str] = (0, "")
     deleted_step: Natural | None = None  # the last one, if the machine has deleted the run
     blob_hashes: frozenset[str] = frozenset()  # unverified
+    is_current: bool = False  # on the machine that answers
 
 
 class ListingRequest(Struct, frozen=True, tag=True):
@@ -32,14 +33,17 @@ class ListingRequest(Struct, frozen=True, tag=True):
 
     disk_id: str  # of the addressee, whose port another process may have by now
     runs: list[RunKey]
+    save_byte_count: Natural | None = None  # as in ConfirmCopies; None without a leader
 
 
 class PeerListing(Struct, frozen=True):
     is_leaving: bool
-    free_byte_count: Natural
+    free_byte_count: Natural  # beyond the room for its next save
     runs: list[RunListing]  # in the order of the request
     disk_id: str  # of its current run; it also answers to those of its inactive runs
     former_disk_ids: tuple[str, ...] = ()  # of its peers under earlier coordinator URLs
+    rolling_byte_count: Natural = 0  # the part of free_byte_count that permanent copies must leave
+    is_preemptible: bool = False
 
 
 class ChunkOffer(Struct, frozen=True, tag=True):
@@ -52,6 +56,8 @@ class ChunkOffer(Struct, frozen=True, tag=True):
     run: RunKey
     step: Natural
     keys: list[ChunkKey]
+    is_permanent: bool = False  # an archive, or of an inactive run
+    save_byte_count: Natural | None = None  # as in ListingRequest
 
 
 class HistoryOffer(Struct, frozen=True, tag=True):
@@ -62,7 +68,10 @@ class HistoryOffer(Struct, frozen=True, tag=True):
     order: tuple[int, int]
     is_published: bool
     promise: tuple[Natural, str]  # epoch and leader id
-    file_hashes: frozenset[str] = frozenset()  # of the sender's intact manifests and revision files
+    # Of the sender's manifests and revision files, except those that it has found damaged.
+    file_hashes: frozenset[str] = frozenset()
+    byte_count: Natural = 0  # of the sender's history, without the manifests
+    save_byte_count: Natural | None = None  # as in ListingRequest
 
 
 class PeerNotice(Struct, frozen=True, tag=True):

@@ -281,6 +281,7 @@ class ConfirmCopies(Message, frozen=True):
 
     number: Natural
     peers: list[Peer]
+    save_byte_count: Natural = 0  # each peer's share of a later save; 0 if the job has finished
 
 
 class Release(Message, frozen=True):

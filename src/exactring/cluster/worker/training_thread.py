@@ -62,7 +62,10 @@ class TrainingThread:
         self.job_end = JobEndExchange(resources)
         settings = resources.settings
         self.copy_receiver = CopyReceiver(
-            settings.data_directory, resources.history.read_disk_id(), resources.supervisor
+            settings.data_directory,
+            resources.history.read_disk_id(),
+            resources.supervisor,
+            settings.is_preemptible,
         )
         self.peer_registry = PeerRegistry(
             settings.data_directory, settings.coordinator_urls, resources.tls

@@ -24,7 +24,14 @@ from exactring.storage.checkpoints.chunk_file import (
 )
 from exactring.storage.checkpoints.file_deletion import delete_matching_files
 from exactring.storage.checkpoints.manifest import hash_manifest, split_hashes
-from exactring.system.files import TEMPORARY_SUFFIX, create_directory, sync_directory, write_durably
+from exactring.storage.page_cache import evict_cached_pages
+from exactring.system.files import (
+    TEMPORARY_SUFFIX,
+    create_directory,
+    list_directory,
+    sync_directory,
+    write_durably,
+)
 from exactring.system.locks import wait_for_shared_lock
 
 _DAMAGED, _UNREADABLE = _MARKER_SUFFIXES = ".damaged", ".unreadable"
@@ -53,6 +60,25 @@ class CheckpointStore:
         for key in expected:
             yield next(filter(None, map(self._read_copy, locations.get(key, ()))), None)
 
+    def find_durable_chunks(
+        self, step: int, keys: Collection[tuple[int, bytes]]
+    ) -> set[tuple[int, bytes]]:
+        """Return those of keys that any process could read after a power loss.
+
+        It reads their states and the indices of their files from the device, and uses no cache.
+        """
+        locations = self.locate_chunks(step)
+        copies = [location for key in keys for location in locations.get(key, ())]
+        paths = set(filter(self._verify_index, {location.path for location in copies}))
+        found: set[tuple[int, bytes]] = set()
+        for location in copies:
+            key = location.chunk_index, location.state_hash
+            if key not in found and location.path in paths and self._read_copy(location):
+                found.add(key)
+        if found:  # a writer may have died between its rename and its fsync
+            sync_directory(self._get_step_directory(step))
+        return found
+
     def list_chunks(self, step: int, manifest: bytes) -> list[int]:
         """Return the indices of the manifest's chunks that are here and not known as damaged."""
         locations = self.locate_chunks(step)
@@ -63,9 +89,8 @@ class CheckpointStore:
         create_directory(directory)
         write_durably(directory / f"{hash_manifest(manifest)}.manifest", manifest)
 
-    def sync_step(self, step: int) -> None:
-        """Make step's files durable, whose writer may have died between rename and fsync."""
-        sync_directory(self._get_step_directory(step))
+    def get_manifest_path(self, step: int, manifest_hash: str) -> Path:
+        return self._get_step_directory(step) / f"{manifest_hash}.manifest"
 
     def read_manifest(self, step: int, manifest_hash: str) -> bytes | None:
         try:
@@ -75,7 +100,7 @@ class CheckpointStore:
 
     def read_manifest_or_raise(self, step: int, manifest_hash: str) -> bytes | None:
         """Return None if the manifest differs from manifest_hash. A failed read raises OSError."""
-        manifest = (self._get_step_directory(step) / f"{manifest_hash}.manifest").read_bytes()
+        manifest = self.get_manifest_path(step, manifest_hash).read_bytes()
         return manifest if hash_manifest(manifest) == manifest_hash else None
 
     def list_states(self) -> dict[int, list[tuple[int, bytes]]]:
@@ -153,17 +178,14 @@ class CheckpointStore:
                     self._get_step_directory(step).rmdir()
 
     def list_step_directories(self) -> list[Path]:
-        return list(self.directory.glob("step-" + "[0-9]" * 9))
+        return list_directory(self.directory, "step-" + "[0-9]" * 9)
 
     def _list_steps(self) -> list[int]:
         return [int(path.name.removeprefix("step-")) for path in self.list_step_directories()]
 
     def _list_files(self, step: int, pattern: str) -> list[Path]:
         """Another thread or worker may delete the step at any time; it then has no files."""
-        try:
-            return list(self._get_step_directory(step).glob(pattern))
-        except FileNotFoundError:
-            return []
+        return list_directory(self._get_step_directory(step), pattern)
 
     def _get_step_directory(self, step: int) -> Path:
         return self.directory / f"step-{step:09d}"
@@ -186,25 +208,22 @@ class CheckpointStore:
     def list_held_chunks(self) -> dict[int, list[ChunkLocation] | None]:
         """Return each step's copies, unreadable ones included; None if an index is unreadable."""
         held: dict[int, list[ChunkLocation] | None] = {}
-        with contextlib.suppress(FileNotFoundError):
-            next(self.directory.iterdir(), None)  # it raises the errors that glob ignores
         for step in self._list_steps():
             try:
-                paths = set(self._get_step_directory(step).iterdir())
-                has_markers = any(path.suffix == _DAMAGED for path in paths)
-                held[step] = [
-                    location
-                    for path in paths
-                    if path.suffix == ".chunks"
-                    for location in _read_cached_index(path)
-                    if not (has_markers and _get_marker(location, _DAMAGED) in paths)
-                    or self._recheck_copy(location)
-                ]
-            except FileNotFoundError:  # the step is being deleted
-                continue
+                held[step] = list(self._list_held_copies(step))
             except OSError:
                 held[step] = None
         return held
+
+    def _list_held_copies(self, step: int) -> Iterator[ChunkLocation]:
+        paths = set(self._list_files(step, "*"))
+        has_markers = any(path.suffix == _DAMAGED for path in paths)
+        for path in (path for path in paths if path.suffix == ".chunks"):
+            with contextlib.suppress(FileNotFoundError):  # it has just been deleted
+                for location in _read_cached_index(path):
+                    is_marked = has_markers and _get_marker(location, _DAMAGED) in paths
+                    if not is_marked or self._recheck_copy(location):
+                        yield location
 
     def _read_index(self, path: Path) -> list[ChunkLocation]:
         try:
@@ -212,6 +231,16 @@ class CheckpointStore:
         except OSError as error:
             self.failed_read_count += not isinstance(error, FileNotFoundError)
             return []
+
+    def _verify_index(self, path: Path) -> bool:
+        evict_cached_pages(path)
+        with contextlib.suppress(OSError):
+            if read_chunk_index(path):
+                return True
+        with contextlib.suppress(OSError):  # a new change time ends its caching in every process
+            path.chmod(path.stat().st_mode)
+        self.failed_read_count += 1
+        return False
 
     def _read_copy(self, location: ChunkLocation) -> bytes | None:
         try:

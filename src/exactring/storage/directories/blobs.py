@@ -9,7 +9,7 @@ from typing import BinaryIO
 
 import msgspec
 
-from exactring.system.files import replace_durably, sync_file
+from exactring.system.files import find_file, replace_durably, sync_file
 
 BLOCK_BYTES = 2 << 20  # a ledger is read and sent in blocks of whole lines, of about this size
 
@@ -62,7 +62,7 @@ def write_blob(directory: Path, stem: str, suffix: str, blocks: Iterable[bytes])
 
 def append_blob(directory: Path, blob: Blob, blocks: Iterable[bytes]) -> Blob:
     path = directory / blob.name
-    if not path.exists() or path.stat().st_size < blob.byte_count:
+    if (status := find_file(path)) is None or status.st_size < blob.byte_count:
         raise DamagedHistoryError(f"{path} is missing or truncated")
     with path.open("r+b") as file:
         file.seek(file.truncate(blob.byte_count))

@@ -6,6 +6,7 @@ either the old or the new history. Several processes may share a directory.
 
 import itertools
 import secrets
+import zlib
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import suppress
 from pathlib import Path
@@ -48,6 +49,8 @@ from exactring.storage.ledger.entry import (
 )
 from exactring.system.files import (
     create_directory,
+    find_file,
+    list_directory,
 )
 from exactring.system.locks import wait_for_lock
 
@@ -189,10 +192,72 @@ class HistoryStore(HistoryReader):
                 self._delete_unused_files(state)
                 self.delete_checkpoints(history.record.retention)
 
+    def mark_earlier_publication(self, history: History) -> None:
+        """Store that history is published, if the stored record is that one or continues it."""
+        record = history.record
+        with wait_for_lock(self._lock_path):
+            state = self._state_file.read_state()
+            stored, ledger, job_hash = state.record, state.ledger, record.job_hashes[-1]
+            if not (stored and ledger) or (state.published or record).order > record.order:
+                return
+            if stored.step < record.step or job_hash not in stored.job_hashes:
+                return
+            if self._read_entry(ledger, record.step).chain_hash == record.chain_hash:
+                if stored.job_hashes[-1] != job_hash:
+                    self._write_job(history.job)
+                self._state_file.write_state(replace(state, published=record))
+
+    def repair_history(self, source: History) -> bool:
+        """Rewrite a damaged job or ledger from source. Return False if source lacks that part."""
+        with wait_for_lock(self._lock_path):
+            previous = state = self._state_file.read_state()
+            if not (state.record and state.job and state.ledger):
+                return True
+            record, ledger = state.record, state.ledger
+            if not self._is_intact(state.job):
+                if record.job_hashes[-1] != source.record.job_hashes[-1]:
+                    return False
+                state = replace(state, job=self._write_job(source.job))
+            if not self._is_intact(ledger):
+                if (blocks := self._rebuild_ledger(record, ledger, source.entries)) is None:
+                    return False
+                ledger = write_blob(self._history_directory, "ledger", ".jsonl", blocks)
+                state = replace(state, ledger=ledger)
+            if state != previous:
+                self._state_file.write_state(state)
+        return True
+
+    def _is_intact(self, blob: Blob) -> bool:
+        try:
+            next(self._read_blocks(blob), None)
+        except OSError as error:
+            if not (isinstance(error, DamagedHistoryError) or is_media_error(error)):
+                raise
+            return False
+        return True
+
+    def _rebuild_ledger(
+        self, record: CommitRecord, ledger: Blob, entries: list[LedgerEntry]
+    ) -> Iterable[bytes] | None:
+        """Return the blocks of entries up to record, and any later ones of ledger if intact."""
+        if find_first_missing_step(record, entries) > 0:
+            return _encode_blocks(entries[: record.step + 1])
+        content = encode_entries(entries)
+        path = self._history_directory / ledger.name
+        with suppress(FileNotFoundError), path.open("rb") as file:
+            file.seek(len(content))
+            content += file.read(max(0, ledger.byte_count - len(content)))
+        is_equal = (len(content), zlib.crc32(content)) == (ledger.byte_count, ledger.checksum)
+        return [content] if is_equal else None
+
+    def _write_job(self, job: Job) -> Blob:
+        return write_blob(self._history_directory, "job", ".json", [msgspec.json.encode(job)])
+
     def _bind_chunks(self, settings_hash: str | None) -> str | None:
         """Return the job of any chunks, which the next job would otherwise delete as its own."""
         entry = read_run_entry(self.directory)
-        if any(self.checkpoints.directory.glob("step-*/*.chunks")):
+        paths = self.checkpoints.list_step_directories()
+        if any(list_directory(path, "*.chunks") for path in paths):
             return settings_hash or (entry.summary.settings_hash if entry.summary else None)
         if entry != RunEntry():
             update_run_entry(self.directory, lambda _: RunEntry())
@@ -201,7 +266,7 @@ class HistoryStore(HistoryReader):
     def _create_empty_history(
         self, settings_hash: str | None = None, reason: str = "damaged"
     ) -> HistoryState:
-        if self._history_directory.exists():
+        if find_file(self._history_directory):
             self._history_directory.rename(
                 f"{self._history_directory}.{reason}-{secrets.token_hex(4)}"
             )
@@ -233,10 +298,7 @@ class HistoryStore(HistoryReader):
                 with suppress(FileNotFoundError):
                     self.checkpoints.write_manifest(checkpoint.step, manifest)
         if job is not None:
-            state = replace(
-                state,
-                job=write_blob(self._history_directory, "job", ".json", [msgspec.json.encode(job)]),
-            )
+            state = replace(state, job=self._write_job(job))
         if state.ledger is None or (entries and entries[0].step == 0):
             state = replace(
                 state,

@@ -28,7 +28,9 @@ from exactring.storage.ledger.entry import (
     LedgerEntry,
     decode_entries,
 )
+from exactring.storage.page_cache import evict_cached_pages
 from exactring.system.decoding import DECODE_ERRORS
+from exactring.system.files import find_file, list_directory, walk_files
 
 
 class HistoryDelta(msgspec.Struct, frozen=True):
@@ -50,7 +52,7 @@ class HistoryReader:
         self._unreadable_names: set[str] = set()  # of the blobs whose last read had a media error
 
     def has_state_file(self) -> bool:
-        return self._state_file.path.exists()
+        return find_file(self._state_file.path) is not None
 
     def read_disk_id(self) -> str:
         return self._state_file.expected_disk_id or self._state_file.read_state().disk_id
@@ -83,9 +85,26 @@ class HistoryReader:
 
     def read_job_files(self) -> Iterator[Job]:
         """Yield each revision that decodes. It needs no state file, and verifies no checksum."""
-        for path in self._history_directory.glob("job-*.json"):
+        for path in list_directory(self._history_directory, "job-*.json"):
             with suppress(FileNotFoundError, *DECODE_ERRORS):
                 yield decode_job(path.read_bytes(), path)
+
+    def discard_cached_files(self) -> None:
+        """Make the state durable, and have the next reads of the history come from the device."""
+        state = self._state_file.read_durable_state()
+        records = filter(None, (state.record, state.published))
+        for item in {item for record in records for item in record.checkpoints}:
+            evict_cached_pages(self.checkpoints.get_manifest_path(item.step, item.manifest_hash))
+        for path in walk_files(self._history_directory):
+            evict_cached_pages(path)
+
+    def count_history_bytes(self) -> int:
+        """Return the size of the ledger and of those blobs that can be found."""
+        byte_count = self.read_ledger_size()
+        for blob_hash in self.blobs.list_stored_hashes():
+            with suppress(OSError):
+                byte_count += self.blobs.get_path(blob_hash).stat().st_size
+        return byte_count
 
     def read_ledger_size(self) -> int:
         ledger = self._state_file.read_state().ledger
@@ -130,7 +149,7 @@ class HistoryReader:
                 return None
             job = self._read_job(state, record)
             if is_head_only:  # `status` has no time to decode a long ledger
-                entries = decode_entries(_find_line(self._read_blocks(state.ledger), record.step))
+                entries = [self._read_entry(state.ledger, record.step)]
             else:
                 pages = map(decode_entries, self._read_blocks(state.ledger))
                 entries = list(itertools.chain.from_iterable(pages))[: record.step + 1]
@@ -152,6 +171,9 @@ class HistoryReader:
             if is_media_error(error):
                 self._unreadable_names.add(blob.name)
             raise
+
+    def _read_entry(self, ledger: Blob, step: int) -> LedgerEntry:
+        return decode_entries(_find_line(self._read_blocks(ledger), step))[0]
 
     def _is_readable(self, state: HistoryState) -> bool:
         names = (blob.name for blob in (state.job, state.ledger) if blob)

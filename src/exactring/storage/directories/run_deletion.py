@@ -20,6 +20,7 @@ from exactring.storage.directories.machine_record import (
 from exactring.storage.directories.run_paths import list_run_directories
 from exactring.storage.directories.stored_runs import add_votes, build_run_summary, is_run_exported
 from exactring.storage.retained_runs import merge_runs
+from exactring.system.files import find_file, list_directory, walk_files
 
 _logger = logging.getLogger(__name__)
 
@@ -49,8 +50,10 @@ def delete_superseded_runs(previous: Path, is_next_run_new: bool) -> None:
         update_machine_record(directory, lambda r: replace(r, votes=add_votes(r.votes, previous)))
         HistoryStore(previous).delete_run()
     if is_next_run_new:
-        kept_name = previous.name if _fits_twice(previous) else None
-        _delete_exported_runs(directory, kept_name)
+        try:
+            _delete_exported_runs(directory, previous.name if _fits_twice(previous) else None)
+        except OSError as error:  # the next run does not need the deletion
+            _logger.warning("cannot delete the exported runs in %s: %s", directory, error)
 
 
 def _is_empty_run(path: Path) -> bool:
@@ -58,13 +61,14 @@ def _is_empty_run(path: Path) -> bool:
     with suppress(DamagedHistoryError, OSError):
         store = HistoryStore(path)
         has_state = store.read_settings_hash() or store.read_stored_record()
-        return not (has_state or any(store.checkpoints.directory.glob("*")))
+        return not (has_state or list_directory(store.checkpoints.directory))
     return False
 
 
 def _fits_twice(path: Path) -> bool:
     """Return whether the disk has the bytes and inodes for two more runs like the one in path."""
-    sizes, status = [file.lstat().st_size for file in path.rglob("*")], os.statvfs(path.parent)
+    files, status = list(walk_files(path)), os.statvfs(path.parent)
+    sizes = [item.lstat().st_size for item in {*files, *(file.parent for file in files)}]
     has_inodes = status.f_files == 0 or status.f_favail >= 2 * len(sizes)  # 0: no limit
     return has_inodes and shutil.disk_usage(path.parent).free >= 2 * sum(sizes)
 
@@ -76,7 +80,7 @@ def _delete_exported_runs(directory: Path, kept_name: str | None) -> None:
             path.rename(path.with_name(f".{path.name}"))  # so that no part of it is ever resumed
     for path in list_run_directories(directory, prefix="."):
         HistoryStore(path).delete_run()
-        if path.exists() and not HistoryStore(path).has_state_file():  # it has the user's files
+        if find_file(path) and not HistoryStore(path).has_state_file():  # it has the user's files
             with suppress(OSError):
                 path.rename(path.with_name(path.name[1:]))
 

@@ -21,3 +21,5 @@ class MachineRuns(Struct, frozen=True):
     inactive: tuple[StoredRun, ...] = ()
     deleted: dict[str, DeletedRun] = {}  # by run id
     votes: Votes = Votes()  # of the inactive and deleted runs
+    # Of the inactive runs whose read failed, or that of runs/ itself. The fields above omit them.
+    unreadable_names: tuple[str, ...] = ()

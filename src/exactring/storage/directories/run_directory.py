@@ -7,7 +7,7 @@ import msgspec
 from msgspec import Struct
 
 from exactring.system.decoding import DECODE_ERRORS
-from exactring.system.files import open_output
+from exactring.system.files import list_directory, open_output
 from exactring.transport.sockets import trust_server_user
 
 CLUSTER_FILE = "cluster.json"
@@ -52,7 +52,7 @@ def read_cluster_info(directory: Path) -> ClusterInfo | None:
 
 
 def list_machine_directories(run_directory: Path) -> list[Path]:
-    return sorted(path for path in run_directory.glob(f"{MACHINES_DIRECTORY}/*") if path.is_dir())
+    return [path for path in list_directory(run_directory / MACHINES_DIRECTORY) if path.is_dir()]
 
 
 def is_local_machine(directory: Path) -> bool:

@@ -3,6 +3,8 @@
 import re
 from pathlib import Path
 
+from exactring.system.files import list_directory
+
 DIRECTORY_VERSION = 2
 BITMAP_DIRECTORY = "exclusions"
 HISTORY_DIRECTORY = "history"
@@ -17,8 +19,8 @@ def format_run_name(run_id: str | None, suffix: str) -> str:
 
 
 def list_run_directories(directory: Path, prefix: str = "") -> list[Path]:
-    """Return the inactive runs of directory. The user may keep other files beside them."""
-    paths = sorted(directory.glob(f"{RUNS_DIRECTORY}/{prefix}*"))
+    """Return the inactive runs of directory, or raise OSError. Other files may lie beside them."""
+    paths = list_directory(directory / RUNS_DIRECTORY, f"{prefix}*")
     return [path for path in paths if _RUN_NAME_PATTERN.fullmatch(path.name, len(prefix))]
 
 

@@ -35,7 +35,7 @@ from exactring.storage.directories.run_paths import (
     format_run_name,
 )
 from exactring.storage.directories.stored_runs import describe_runs
-from exactring.system.files import create_directory, sync_directory
+from exactring.system.files import create_directory, find_file, list_directory, sync_directory
 from exactring.system.locks import open_lock_file
 
 _LOCK_FILE = "workers.lock"
@@ -72,7 +72,7 @@ def request_switch(directory: Path, disk_id: str, next_name: str | None) -> None
     runs = describe_runs(directory)
     run_id = runs.current.run_id if runs.current else None
     previous_name = format_run_name(run_id, disk_id[:8])
-    if (directory / RUNS_DIRECTORY / previous_name / HISTORY_DIRECTORY).exists():  # a restored copy
+    if find_file(directory / RUNS_DIRECTORY / previous_name / HISTORY_DIRECTORY):  # a restored copy
         previous_name = format_run_name(run_id, secrets.token_hex(4))
     is_known = any(run.name == next_name for run in runs.inactive)
     switch = RunSwitch(previous_name, next_name if is_known else None)
@@ -101,7 +101,8 @@ def finish_switch(directory: Path) -> None:
         _move_run(source, directory)
         HistoryStore(source).delete_run()
     delete_superseded_runs(previous, is_next_run_new=switch.next_name is None)
-    update_machine_record(directory, lambda record: _exchange_entries(record, previous.exists()))
+    is_previous_kept = find_file(previous) is not None
+    update_machine_record(directory, lambda record: _exchange_entries(record, is_previous_kept))
     _logger.info("the previous run is now in %s", previous)
 
 
@@ -119,13 +120,13 @@ def _move_run(source: Path, target: Path) -> None:
     create_directory(target)
     old, new = (HistoryStore(path).checkpoints for path in (source, target))
     checkpoint_paths = old.list_step_directories()
-    has_foreign_files = len(list(old.directory.glob("*"))) > len(checkpoint_paths)
-    if new.directory.exists() or (has_foreign_files and not old.directory.is_symlink()):
+    has_foreign_files = len(list_directory(old.directory)) > len(checkpoint_paths)
+    if find_file(new.directory) or (has_foreign_files and not old.directory.is_symlink()):
         create_directory(new.directory)
     else:
         checkpoint_paths = [old.directory]
     for paths in (checkpoint_paths, [source / HISTORY_DIRECTORY]):
-        for path in filter(Path.exists, paths):
+        for path in filter(find_file, paths):
             path.rename(target / path.relative_to(source))
         # Also without a rename: a previous attempt may have died before its fsync.
         for parent in filter(Path.is_dir, (new.directory, target, old.directory, source)):

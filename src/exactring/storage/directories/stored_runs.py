@@ -19,7 +19,7 @@ from exactring.storage.directories.machine_record import (
 )
 from exactring.storage.directories.run_descriptions import MachineRuns, StoredRun
 from exactring.storage.directories.run_directory import is_local_machine
-from exactring.storage.directories.run_paths import list_run_directories
+from exactring.storage.directories.run_paths import RUNS_DIRECTORY, list_run_directories
 from exactring.storage.retained_runs import describe_run, expand_runs, merge_runs
 
 _logger = logging.getLogger(__name__)
@@ -28,14 +28,20 @@ _logger = logging.getLogger(__name__)
 def describe_runs(directory: Path) -> MachineRuns:
     record = read_machine_record(directory)
     inactive, deleted, votes = [], record.deleted_runs, record.votes
-    for path in list_run_directories(directory):
+    try:
+        paths, unreadable_names = list_run_directories(directory), []
+    except OSError as error:  # the current run does not need them
+        _logger.warning("cannot list the inactive runs in %s: %s", directory, error)
+        paths, unreadable_names = [], [RUNS_DIRECTORY]
+    for path in paths:
         try:
             inactive.append(run := _describe_run(path, deleted))
             votes = add_votes(votes, path, is_finished=bool(run and run.finished_job_hashes))
-        except OSError as error:  # the current run does not need it
+        except OSError as error:
             _logger.warning("cannot read the run in %s: %s", path, error)
-    current = _describe_run(directory, deleted)
-    return MachineRuns(current, tuple(filter(None, inactive)), deleted, votes)
+            unreadable_names.append(path.name)
+    current, runs = _describe_run(directory, deleted), tuple(filter(None, inactive))
+    return MachineRuns(current, runs, deleted, votes, tuple(unreadable_names))
 
 
 def add_votes(votes: Votes, path: Path, is_finished: bool = False) -> Votes:
@@ -71,8 +77,8 @@ def is_run_exported(path: Path) -> bool:
         record, epoch = store.read_published_record(), store.read_promise()[0]
         if record is None or record.exported_step != record.step or epoch > record.epoch:
             return False
-        states = store.checkpoints.list_states()
-        return all(step <= record.step or not keys for step, keys in states.items())
+        held = store.checkpoints.list_held_chunks()
+        return all(step <= record.step or copies == [] for step, copies in held.items())
     except (DamagedHistoryError, OSError):
         return False
 

@@ -2,7 +2,7 @@
 
 from exactring.cluster.control.context import Context
 from exactring.cluster.control.copies.spare_saves import RESERVED_SAVE_COUNT
-from exactring.cluster.control.roster import Machine
+from exactring.cluster.control.roster import Machine, count_computing_workers
 from exactring.job.layout import STATE_BYTES_PER_VALUE
 
 MAX_RESERVED_ARCHIVE_COUNT = 16  # a job with more may be meant to be stopped long before its end
@@ -21,6 +21,14 @@ def count_reserved_bytes(
     later_count = (run.job.steps - step) // context.archives.interval + 1
     archive_count = min(later_count, MAX_RESERVED_ARCHIVE_COUNT + imminent_archive_count)
     return RESERVED_SAVE_COUNT * save_bytes, archive_count * save_bytes
+
+
+def count_save_bytes(context: Context, machines: list[Machine]) -> int:
+    """Return a machine's share of the next save, once machines and enough like them train."""
+    worker_count = max(1, sum(map(count_computing_workers, machines)))
+    required_count = -(-context.run.options.min_workers * len(machines) // worker_count)
+    machine_count = max(1, len(machines), required_count)
+    return count_reserved_bytes(context, context.head_step, machine_count)[0] // RESERVED_SAVE_COUNT
 
 
 class CopyBudget:

@@ -20,11 +20,12 @@ def repeat_attempts(
     list_peers: Callable[[], Sequence[Peer]],
     timeout_s: float,
     is_cancelled: threading.Event,
+    save_byte_count: int | None = None,
 ) -> Iterator[Confirmation]:
     """Yield the result of each attempt, up to the first that is complete."""
     warning_due_at_s = time.monotonic() + timeout_s
     while not is_cancelled.is_set():
-        yield (result := sender.confirm_copies(list_peers(), timeout_s))
+        yield (result := sender.confirm_copies(list_peers(), timeout_s, save_byte_count))
         if result.is_complete:
             return
         if time.monotonic() >= warning_due_at_s:  # SIGKILL may come before the last message
@@ -39,6 +40,8 @@ def summarize_attempt(result: Confirmation, has_vote: bool = False) -> CopiesChe
         for copy_count, prefix in enumerate(("no remaining machine", "only one remaining machine"))
         if (parts := [part for part, count in result.copy_counts.items() if count == copy_count])
     ]
+    if parts := result.unstable_parts:
+        clauses.append(f"no stable machine has confirmed {_format_parts(parts)}")
     return CopiesChecked("; ".join(clauses) or None, result.staying_count, has_vote)
 
 

@@ -8,11 +8,12 @@ from msgspec.structs import replace
 
 from exactring.cluster.network.handover_messages import PeerListing, RunKey, RunListing
 from exactring.cluster.replica import Replica
-from exactring.storage.commit_record import History, list_revision_blobs
+from exactring.storage.commit_record import CommitRecord, History, list_revision_blobs
 from exactring.storage.directories.blobs import DamagedHistoryError
 from exactring.storage.directories.machine_record import read_run_entry
 from exactring.storage.directories.run_paths import list_run_directories
 from exactring.storage.directories.stored_runs import is_run_exported
+from exactring.system.files import list_directory
 
 
 def map_run_directories(directory: Path) -> dict[Path, RunKey]:
@@ -43,7 +44,7 @@ def map_damaged_runs(directory: Path, intact_paths: Container[Path]) -> dict[Pat
         for path, run in runs.items()
         if path not in intact_paths
         and _has_lost_history(path)
-        and any(Replica(path).checkpoints.list_states().values())
+        and any(copies != [] for copies in Replica(path).checkpoints.list_held_chunks().values())
     }
 
 
@@ -57,7 +58,7 @@ def _has_lost_history(path: Path) -> bool:
         Replica(path).read_disk_id()
     except DamagedHistoryError:
         return True
-    return any(path.glob("history.damaged-*")) or any(path.glob("history.retired-*"))
+    return any(list_directory(path, f"history.{reason}-*") for reason in ("damaged", "retired"))
 
 
 def has_disk_id(directory: Path, disk_id: str) -> bool:
@@ -72,7 +73,10 @@ def is_former_peer(directory: Path, listing: PeerListing) -> bool:
 
 
 def _read_disk_ids(directory: Path) -> Iterator[str]:
-    for path in (directory, *list_run_directories(directory)):
+    paths = [directory]
+    with suppress(OSError):  # map_run_directories reports it
+        paths += list_run_directories(directory)
+    for path in paths:
         with suppress(OSError):
             yield Replica(path).read_disk_id()
 
@@ -80,7 +84,8 @@ def _read_disk_ids(directory: Path) -> Iterator[str]:
 def find_run_directory(directory: Path, run: RunKey, expects_leader: bool) -> Path | None:
     """Return where directory stores the run that another machine knows as run.
 
-    The next job may have equal settings, so only a run id matches an inactive run to a current one.
+    The next job may have equal settings, so a run with an id matches no other inactive one.
+    Without an id, the other machine has no record, and so offers only chunks.
     """
     runs = map_run_directories(directory)
     for path, key in runs.items():
@@ -88,7 +93,10 @@ def find_run_directory(directory: Path, run: RunKey, expects_leader: bool) -> Pa
         if has_same_id and run.settings_hash in (None, key.settings_hash):
             return path
     for path, key in runs.items():
-        may_match = None in (key.run_id, run.run_id) and (run.is_current or not key.is_current)
+        if run.run_id is None:
+            may_match = run.is_current or not key.is_current
+        else:  # a joiner that has no record yet
+            may_match = key.run_id is None and run.is_current and key.is_current
         if may_match and key.settings_hash == run.settings_hash:
             return path
     return directory if run.is_current and expects_leader and directory not in runs else None
@@ -105,6 +113,27 @@ def list_intact_files(store: Replica, history: History) -> list[str]:
     """Return the hashes of the manifests and blobs of history that store can read."""
     blob_hashes = set(list_revision_blobs(history.record, history.job))
     return [*history.manifests, *blob_hashes.intersection(store.blobs.list_intact_hashes())]
+
+
+def list_offered_files(store: Replica, record: CommitRecord) -> frozenset[str]:
+    """Return the hashes of record's manifests and of the blobs that are not absent or damaged.
+
+    A file whose read fails may be the only copy, so the receivers must have it.
+    """
+    hashes = store.blobs.list_undamaged_hashes()
+    for item in record.checkpoints:
+        with suppress(OSError):
+            if not _has_manifest(store, item.step, item.manifest_hash):
+                continue
+        hashes.append(item.manifest_hash)
+    return frozenset(hashes)
+
+
+def _has_manifest(store: Replica, step: int, manifest_hash: str) -> bool:
+    try:
+        return store.checkpoints.read_manifest_or_raise(step, manifest_hash) is not None
+    except (FileNotFoundError, NotADirectoryError):
+        return False
 
 
 def summarize_run(path: Path) -> RunListing:

@@ -24,7 +24,8 @@ from exactring.storage.retained_runs import list_unmoved_voters
 def run_leaderless_handover(settings: WorkerSettings, supervisor: SupervisorLink) -> NoReturn:
     """Report each attempt. The supervisor decides when they end, and kills this process."""
     directory = settings.data_directory
-    sender = CopySender(directory, load_tls_contexts(settings.credentials), supervisor)
+    tls = load_tls_contexts(settings.credentials)
+    sender = CopySender(directory, tls, supervisor, settings.is_preemptible)
     timeout_s = read_peers(directory).failure_timeout_s
     for result in repeat_attempts(
         sender, lambda: read_peers(directory).machines, timeout_s, threading.Event()

@@ -48,8 +48,9 @@ class PeerClient:
     def __init__(self, peer: Peer, tls: TlsContexts | None, timeout_s: float) -> None:
         self.peer, self._tls, self._timeout_s = peer, tls, timeout_s
 
-    def read_listing(self, runs: list[RunKey]) -> PeerListing:
-        with self._open_request(ListingRequest(self.peer.machine.disk_id, runs)) as connection:
+    def read_listing(self, runs: list[RunKey], save_byte_count: int | None = None) -> PeerListing:
+        request = ListingRequest(self.peer.machine.disk_id, runs, save_byte_count)
+        with self._open_request(request) as connection:
             return receive_value(connection, PeerListing)
 
     def send_notice(self, sender: Peer, has_moved: bool) -> None:

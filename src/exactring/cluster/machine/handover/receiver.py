@@ -1,9 +1,10 @@
 """A remaining machine's side of a handover: it verifies its copies, and stores those it lacks."""
 
+import logging
 import secrets
 import shutil
 import threading
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -18,6 +19,7 @@ from exactring.cluster.machine.handover.peer_client import (
     receive_value,
     send_value,
 )
+from exactring.cluster.machine.handover.receiver_space import ReceiverSpace
 from exactring.cluster.machine.peer_registry import read_peers
 from exactring.cluster.machine.supervisor_link import SupervisorLink
 from exactring.cluster.network.blob_transfer import receive_blobs
@@ -34,21 +36,37 @@ from exactring.cluster.network.handover_messages import (
 from exactring.cluster.replica import Replica
 from exactring.job.hashes import hash_job
 from exactring.storage.checkpoints.chunk_file import ChunkState
-from exactring.storage.commit_record import History, list_revision_blobs
+from exactring.storage.commit_record import History, continues_record, list_revision_blobs
+from exactring.storage.directories.blobs import is_media_error
 from exactring.storage.directories.history_reader import HistoryDelta
-from exactring.storage.directories.machine_record import read_machine_record
+from exactring.storage.directories.machine_record import (
+    RunEntry,
+    RunSummary,
+    read_machine_record,
+    update_run_entry,
+)
 from exactring.storage.directories.run_paths import RUNS_DIRECTORY, format_run_name
 from exactring.storage.directories.stored_runs import store_run_summary
 from exactring.storage.ledger.entry import encode_entries, find_broken_link
 from exactring.transport.connection import Connection
 
+_STEP_LOCK_COUNT = 64
+
+_logger = logging.getLogger(__name__)
+
 
 class CopyReceiver:
     def __init__(
-        self, directory: Path, disk_id: str, supervisor: SupervisorLink | None = None
+        self,
+        directory: Path,
+        disk_id: str,
+        supervisor: SupervisorLink | None = None,
+        is_preemptible: bool = False,
     ) -> None:
         self._directory, self._disk_id = directory, disk_id
+        self._is_preemptible, self._space = is_preemptible, ReceiverSpace(directory)
         self._history_lock = threading.Lock()
+        self._step_locks = [threading.Lock() for _ in range(_STEP_LOCK_COUNT)]
         self._supervisor = supervisor or SupervisorLink()
         self.is_process_leaving = False
         self.expects_leader = True  # which makes a run the current one of an empty directory
@@ -65,13 +83,7 @@ class CopyReceiver:
                 return
             request = _mark_runs_inactive(request)
         if isinstance(request, ListingRequest):
-            free_byte_count = shutil.disk_usage(self._directory).free
-            runs = list(map(self._list_run, request.runs))
-            former = tuple(item.disk_id for item in read_peers(self._directory).former_machines)
-            send_value(
-                connection,
-                PeerListing(self.is_leaving, free_byte_count, runs, self._disk_id, former),
-            )
+            send_value(connection, self._build_listing(request))
         elif isinstance(request, ChunkOffer):
             if not self.is_leaving:
                 self._receive_chunks(connection, request)
@@ -81,15 +93,29 @@ class CopyReceiver:
     def _find_run(self, run: RunKey) -> Path | None:
         return find_run_directory(self._directory, run, self.expects_leader)
 
+    def _build_listing(self, request: ListingRequest) -> PeerListing:
+        runs, peers = list(map(self._list_run, request.runs)), read_peers(self._directory)
+        byte_count, permanent_count = self._space.count_available_bytes(request.save_byte_count)
+        return PeerListing(
+            is_leaving=self.is_leaving,
+            free_byte_count=byte_count,
+            runs=runs,
+            disk_id=self._disk_id,
+            former_disk_ids=tuple(item.disk_id for item in peers.former_machines),
+            rolling_byte_count=byte_count - permanent_count,
+            is_preemptible=self._is_preemptible,
+        )
+
     def _list_run(self, run: RunKey) -> RunListing:
         if (path := self._find_run(run)) is None:
             deleted = read_machine_record(self._directory).deleted_runs.get(run.run_id or "")
             return RunListing(deleted_step=deleted.step if deleted else None)
         states = Replica(path).checkpoints.list_states()
-        return replace(summarize_run(path), chunks={s: set(keys) for s, keys in states.items()})
+        chunks = {step: set(keys) for step, keys in states.items()}
+        return replace(summarize_run(path), chunks=chunks, is_current=path == self._directory)
 
     def _open_run(self, run: RunKey) -> Path:
-        """Return run's directory, which is created as an inactive run if there is none."""
+        """Return run's directory. A new one is an inactive run, and has run's id from the start."""
         with self._history_lock:
             if path := self._find_run(run):
                 return path
@@ -99,6 +125,9 @@ class CopyReceiver:
             store = Replica(path)
             try:
                 store.open_for_writing()
+                if run.run_id and run.settings_hash:
+                    summary = RunSummary(run.settings_hash, run.run_id)
+                    update_run_entry(path, lambda _: RunEntry(summary))
                 store.store_promise(1, "", run.settings_hash)
             except OSError:
                 shutil.rmtree(path, ignore_errors=True)
@@ -106,51 +135,59 @@ class CopyReceiver:
             return path
 
     def _receive_chunks(self, connection: Connection, offer: ChunkOffer) -> None:
-        store, step = Replica(self._open_run(offer.run)).checkpoints, offer.step
+        path = self._open_run(offer.run)
+        store, step = Replica(path).checkpoints, offer.step
         store.wait_for_deletions(step)  # a later one finds that the sender is leaving
-        stored = zip(offer.keys, store.read_chunks(step, offer.keys), strict=True)
-        missing = [key for key, state in stored if state is None]
-        if len(missing) < len(offer.keys):
-            store.sync_step(step)
-        send_value(connection, missing)
+        durable = store.find_durable_chunks(step, offer.keys)
+        self.write_count += store.failed_read_count
+        send_value(connection, missing := [key for key in offer.keys if key not in durable])
         states = receive_chunks(connection, [state_hash for _, state_hash in missing])
-        chunks = [ChunkState(*key, s) for key, s in zip(missing, states, strict=True) if s]
-        unconfirmed = set(missing)
-        if chunks:
-            with suppress(OSError):  # the sender tries another machine
-                store.write_chunks(step, chunks)
-                unconfirmed -= {chunk[:2] for chunk in chunks}
+        received = {key: state for key, state in zip(missing, states, strict=True) if state}
+        is_permanent = offer.is_permanent or path != self._directory
+        # After a failure, the sender tries another machine.
+        with self._step_locks[step % _STEP_LOCK_COUNT], suppress(OSError):
+            durable |= store.find_durable_chunks(step, received)  # of a concurrent sender
+            if chunks := [ChunkState(*key, s) for key, s in received.items() if key not in durable]:
+                byte_count = sum(len(chunk.content) for chunk in chunks)
+                with self._space.claim_bytes(byte_count, offer.save_byte_count, is_permanent):
+                    store.write_chunks(step, chunks)
+                durable.update(received)
                 self.write_count += 1
-        self._send_confirmation(connection, unconfirmed)
+        self._send_confirmation(connection, set(missing) - durable)
 
     def _receive_history(self, connection: Connection, offer: HistoryOffer) -> None:
+        available_count = self._space.count_available_bytes(offer.save_byte_count)[0]
+        if offer.byte_count > available_count and self._find_run(offer.run) is None:
+            return  # before it has a directory
         path = self._open_run(offer.run)
-        store = Replica(path)
-        is_needed = not _has_intact_history(store, offer)
-        send_value(connection, is_needed)
-        if history := receive_value(connection, History) if is_needed else None:
+        store, is_inactive = Replica(path), path != self._directory
+        store.discard_cached_files()
+        if _has_intact_history(store, offer):
+            send_value(connection, False)
+            if is_inactive:
+                store.store_promise(*offer.promise)
+            self._send_confirmation(connection, True)
+            return
+        byte_count = max(0, offer.byte_count - store.count_history_bytes())
+        claim = self._space.claim_bytes(byte_count, offer.save_byte_count, is_permanent=False)
+        with claim if is_inactive else nullcontext():
+            send_value(connection, True)
+            history = receive_value(connection, History)
             offered = offer.file_hashes.intersection(
                 list_revision_blobs(history.record, history.job)
             )
             send_value(connection, hashes := sorted(offered - {*store.blobs.list_intact_hashes()}))
             receive_blobs(connection, store.blobs, hashes)
-        with self._history_lock:
-            if path != self._directory:
-                store.store_promise(*offer.promise)
-                is_newer = history and summarize_run(path).stored_order < history.record.order
-                if history and is_newer and _is_consistent(history):
-                    store.store_history(history, is_published=offer.is_published)
-            elif history and offer.is_published:  # only as its leader's commit would be stored
-                delta = HistoryDelta(
-                    history.record, history.job, [*history.manifests.values()], b""
-                )
-                store.store_delta(
-                    replace(delta, ledger=encode_entries(history.entries)), store.read_promise()[1]
-                )
-            if history:
-                _restore_manifests(store, history.manifests)
-                store_run_summary(path)
-        self._send_confirmation(connection, not is_needed or _has_intact_history(store, offer))
+            with self._history_lock:  # the current directory may have got a record meanwhile
+                is_same_run = history.record.run_id == offer.run.run_id
+                if not (is_same_run and self._find_run(offer.run) == path):
+                    return
+                if _is_consistent(history):
+                    _store_history(store, history, offer, is_inactive)
+        published = store.read_published_record()
+        if published and not (offer.is_published or continues_record(history, published)):
+            offer = replace(offer, order=published.order, is_published=True)  # it was abandoned
+        self._send_confirmation(connection, _has_intact_history(store, offer))
 
     def _send_confirmation(self, connection: Connection, reply: object) -> None:
         """After this machine's own notice, its handover may have listed the disk already."""
@@ -166,7 +203,13 @@ def _mark_runs_inactive(request: HandoverRequest) -> HandoverRequest:
 
 
 def _has_intact_history(store: Replica, offer: HistoryOffer) -> bool:
-    history = store.read_history(is_published=False, is_head_only=True)  # verifies the checksums
+    """A record that store does not know to be published is no copy of a published one."""
+    try:  # it verifies the checksums
+        history = store.read_history(is_published=offer.is_published, is_head_only=True)
+    except OSError as error:
+        if is_media_error(error):
+            return False
+        raise
     if history is None or history.record.order < offer.order:
         return False
     required = {item.manifest_hash for item in history.record.checkpoints}
@@ -174,10 +217,32 @@ def _has_intact_history(store: Replica, offer: HistoryOffer) -> bool:
     return (required & offer.file_hashes).issubset(list_intact_files(store, history))
 
 
+def _store_history(
+    store: Replica, history: History, offer: HistoryOffer, is_inactive: bool
+) -> None:
+    if not store.repair_history(history):
+        _logger.error("the history in %s is damaged, and no sender can repair it", store.directory)
+        store.open_for_writing()  # which renames it. The workers of a current run then restart.
+    if is_inactive:
+        store.store_promise(*offer.promise, offer.run.settings_hash)
+    record, stored = history.record, store.read_stored_record()
+    if stored and stored.order >= record.order:
+        if offer.is_published:
+            store.mark_earlier_publication(history)
+    elif is_inactive:
+        store.store_history(history, is_published=offer.is_published)
+    elif offer.is_published:  # only as its leader's commit would be stored
+        manifests, ledger = list(history.manifests.values()), encode_entries(history.entries)
+        delta = HistoryDelta(record, history.job, manifests, ledger)
+        store.store_delta(delta, store.read_promise()[1])
+    _restore_manifests(store, history.manifests)
+    store_run_summary(store.directory)
+
+
 def _restore_manifests(store: Replica, manifests: dict[str, bytes]) -> None:
-    """Write those of manifests that store's own record names, and that store lacks."""
-    record = store.read_stored_record()
-    for item in record.checkpoints if record else ():
+    """Write those of manifests that store's own records name, and that store lacks."""
+    records = filter(None, (store.read_stored_record(), store.read_published_record()))
+    for item in {item for record in records for item in record.checkpoints}:
         manifest = manifests.get(item.manifest_hash)
         if manifest and not store.checkpoints.read_manifest(item.step, item.manifest_hash):
             store.checkpoints.write_manifest(item.step, manifest)

@@ -1,7 +1,8 @@
 """The release condition of a leaving machine (journal/handover-confirmation.md).
 
 Two remaining machines must have verified or written each retained chunk on its disk, and the
-history of each run. That needs no leader, so it is the same in every state of the job.
+history of each run. One of them is stable if this machine is. That needs no leader, so it is the
+same in every state of the job.
 """
 
 import itertools
@@ -13,19 +14,26 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from exactring.cluster.machine.events import CopiesAdvanced
 from exactring.cluster.machine.handover.held_runs import (
     is_former_peer,
-    list_intact_files,
+    list_offered_files,
     map_damaged_runs,
     map_run_directories,
     read_retired_disk_ids,
     summarize_run,
 )
 from exactring.cluster.machine.handover.peer_client import PeerClient
+from exactring.cluster.machine.handover.receiver_choice import (
+    ChunkPlacement,
+    Receiver,
+    choose_next_holder,
+    count_stable,
+)
 from exactring.cluster.machine.leave import REQUIRED_COPY_COUNT
 from exactring.cluster.machine.supervisor_link import SupervisorLink
-from exactring.cluster.network.blob_transfer import RecordPart
 from exactring.cluster.network.handover_messages import (
     ChunkKey,
     ChunkOffer,
@@ -43,7 +51,6 @@ from exactring.transport.endpoint import TlsContexts
 
 MAX_OFFER_BYTES = 8 << 20
 MAX_PARALLEL_REQUESTS = 16
-RESERVED_BYTES = 1 << 20  # of a receiver's disk, for its commit records
 
 _logger = logging.getLogger(__name__)
 
@@ -55,42 +62,51 @@ class Confirmation:
     copy_counts: dict[str, int] = field(default_factory=dict)  # by the part's description
     machines: set[MachineId] = field(default_factory=set)  # which confirmed those copies
     staying_count: int = 0  # of the peers that answered
+    unstable_parts: list[str] = field(default_factory=list)  # that lack only a stable copy
 
-    def list_parts(self, below_copy_count: int = REQUIRED_COPY_COUNT) -> list[str]:
-        return [part for part, count in self.copy_counts.items() if count < below_copy_count]
+    def add_unstable_part(self, part: str) -> None:
+        if self.copy_counts[part] >= REQUIRED_COPY_COUNT:
+            self.unstable_parts.append(part)
+
+    def list_parts(self) -> list[str]:
+        """Return those that lack a copy."""
+        parts = [part for part, count in self.copy_counts.items() if count < REQUIRED_COPY_COUNT]
+        return parts + self.unstable_parts
 
     @property
     def is_complete(self) -> bool:
         return not self.list_parts()
 
 
-@dataclass(eq=False)
-class _Receiver:
-    client: PeerClient
-    runs: dict[Path, RunListing]  # by the run's directory on this machine
-    free_byte_count: int
-    # By run and step. It outlives an attempt, as far as the next listing still has the keys.
-    confirmed: defaultdict[tuple[Path, int], set[ChunkKey]]
-    has_failed: bool = False
-
-
 class CopySender:
     def __init__(
-        self, directory: Path, tls: TlsContexts | None, supervisor: SupervisorLink | None = None
+        self,
+        directory: Path,
+        tls: TlsContexts | None,
+        supervisor: SupervisorLink | None = None,
+        is_preemptible: bool = False,
     ) -> None:
         self._supervisor = supervisor or SupervisorLink()
-        self._directory, self._tls = directory, tls
+        self._directory, self._tls, self._is_preemptible = directory, tls, is_preemptible
         self._confirmed: dict[Peer, defaultdict[tuple[Path, int], set[ChunkKey]]] = {}
         self._runs: dict[Path, RunKey] = {}
-        self._unreadable: set[ChunkKey] = set()  # on this disk, in the current attempt
+        # On this disk, in the current attempt.
+        self._unreadable: set[tuple[Path, int, ChunkKey]] = set()
         self._last_steps: dict[Path, int] = {}  # of the first attempt; training may add later ones
         self._confirmed_count = 0  # of the copies up to those steps; a lost increment is harmless
         self._sent_parts: set[tuple[Peer, Path, str, int]] = set()  # of blobs, by hash and index
         self._can_complete = False  # the current attempt has enough receivers
+        self._has_silent_peer = False  # in the current attempt
+        self._save_byte_count: int | None = None  # likewise
 
-    def confirm_copies(self, peers: Sequence[Peer], timeout_s: float) -> Confirmation:
-        """Make one attempt, in which other peers take the place of those that fail."""
-        result, self._unreadable = Confirmation(), set()
+    def confirm_copies(
+        self, peers: Sequence[Peer], timeout_s: float, save_byte_count: int | None = None
+    ) -> Confirmation:
+        """Make one attempt, in which other peers take the place of those that fail.
+
+        save_byte_count is that of ConfirmCopies. Without a leader, the receivers measure it.
+        """
+        result, self._unreadable, self._save_byte_count = Confirmation(), set(), save_byte_count
         with ThreadPoolExecutor(MAX_PARALLEL_REQUESTS, "handover") as executor:
             try:
                 self._runs = map_run_directories(self._directory)
@@ -101,6 +117,7 @@ class CopySender:
             clients = [PeerClient(peer, self._tls, timeout_s) for peer in peers]
             replies = dict(zip(clients, executor.map(self._read_listing, clients), strict=True))
             listings = {c: reply for c, reply in replies.items() if isinstance(reply, PeerListing)}
+            self._has_silent_peer = len(listings) < len(clients)
             # A machine that was renamed may be among peers twice.
             distinct = {listing.disk_id: client for client, listing in listings.items()}
             receivers = [self._create_receiver(c, listings[c]) for c in distinct.values()]
@@ -126,25 +143,26 @@ class CopySender:
 
     def _read_listing(self, client: PeerClient) -> PeerListing | OSError:
         try:
-            return client.read_listing(list(self._runs.values()))
+            return client.read_listing(list(self._runs.values()), self._save_byte_count)
         except OSError as error:
             return error
 
-    def _create_receiver(self, client: PeerClient, listing: PeerListing) -> _Receiver:
+    def _create_receiver(self, client: PeerClient, listing: PeerListing) -> Receiver:
         runs = dict(zip(self._runs, listing.runs, strict=True))
         confirmed = self._confirmed.setdefault(client.peer, defaultdict(set))
         for (path, step), keys in confirmed.items():
             keys.intersection_update(runs[path].chunks.get(step, ()) if path in runs else ())
-        return _Receiver(client, runs, listing.free_byte_count - RESERVED_BYTES, confirmed)
+        byte_counts = listing.free_byte_count, listing.rolling_byte_count
+        return Receiver(client, runs, listing.is_preemptible, *byte_counts, confirmed)
 
     def _exclude_moved(
-        self, receivers: list[_Receiver], listings: dict[PeerClient, PeerListing]
-    ) -> list[_Receiver]:
+        self, receivers: list[Receiver], listings: dict[PeerClient, PeerListing]
+    ) -> list[Receiver]:
         """Machines that may serve another cluster are used only if too few others stay."""
         members = [r for r in receivers if not is_former_peer(self._directory, listings[r.client])]
         return members if len(members) >= REQUIRED_COPY_COUNT else receivers
 
-    def _exclude_retired(self, path: Path, receivers: list[_Receiver]) -> list[_Receiver]:
+    def _exclude_retired(self, path: Path, receivers: list[Receiver]) -> list[Receiver]:
         """A retired machine runs until a leader refuses it."""
         retired = read_retired_disk_ids(path) if path in self._runs else ()
         return [item for item in receivers if not retired or item.runs[path].disk_id not in retired]
@@ -157,20 +175,22 @@ class CopySender:
         self,
         path: Path,
         newest: RunListing,
-        receivers: list[_Receiver],
+        receivers: list[Receiver],
         executor: ThreadPoolExecutor,
         result: Confirmation,
     ) -> None:
         name = self._describe_run(path)
         if (holders := self._confirm_history(path, receivers)) is not None:
-            result.copy_counts[f"the ledger of {name}"] = len(holders)
+            result.copy_counts[part := f"the ledger of {name}"] = len(holders)
+            if self._count_required_stable(receivers) and not count_stable(holders):
+                result.add_unstable_part(part)
             result.machines.update(item.client.peer.machine for item in holders)
         self._confirm_chunks(path, newest, receivers, executor, result)
 
     def _confirm_damaged_run(
         self,
         path: Path,
-        staying: list[_Receiver],
+        staying: list[Receiver],
         executor: ThreadPoolExecutor,
         result: Confirmation,
     ) -> None:
@@ -185,125 +205,178 @@ class CopySender:
         self,
         path: Path,
         newest: RunListing,
-        receivers: list[_Receiver],
+        receivers: list[Receiver],
         executor: ThreadPoolExecutor,
         result: Confirmation,
     ) -> None:
         name, steps = self._describe_run(path), _list_retained_chunks(path, newest)
         self._last_steps.setdefault(path, max(steps, default=0))
-        while offers := self._plan_offers(path, steps, receivers):
+        while offers := self._plan_offers(path, newest, steps, receivers):
             list(executor.map(self._send_offers, itertools.repeat(path), offers, offers.values()))
         for step, sizes in steps.items():
-            counts = dict.fromkeys(sizes or (), 0)
+            counts, stable_keys = dict.fromkeys(sizes or (), 0), set[ChunkKey]()
             for receiver in receivers:
-                for key in counts.keys() & receiver.confirmed.get((path, step), ()):
-                    counts[key] += 1
+                if keys := counts.keys() & receiver.confirmed.get((path, step), ()):
                     result.machines.add(receiver.client.peer.machine)
-            result.copy_counts[f"step {step} of {name}"] = min(counts.values(), default=0)
+                    stable_keys.update(() if receiver.is_preemptible else keys)
+                for key in keys:
+                    counts[key] += 1
+            result.copy_counts[part := f"step {step} of {name}"] = min(counts.values(), default=0)
+            if self._count_required_stable(receivers) and len(stable_keys) < len(counts):
+                result.add_unstable_part(part)
 
-    def _confirm_history(self, path: Path, receivers: list[_Receiver]) -> list[_Receiver] | None:
-        """Return the receivers that confirm the published history; None if there is none."""
-        own, run = summarize_run(path), self._runs[path]
-        if own.retention is None:
+    def _count_required_stable(self, receivers: list[Receiver]) -> int:
+        """A stable machine is succeeded by stable ones while any stay. A silent peer may be one."""
+        if self._is_preemptible:
+            return 0
+        return min(REQUIRED_COPY_COUNT, count_stable(receivers)) or int(self._has_silent_peer)
+
+    def _confirm_history(self, path: Path, receivers: list[Receiver]) -> list[Receiver] | None:
+        """Return the receivers that confirm the history; None if there is none to hand over."""
+        own = summarize_run(path)
+        if not (kinds := self._list_history_kinds(path, own)):
             return None
-        holders: list[_Receiver] = []
+        holders: list[Receiver] = []
         # Those that have the blobs and the history come first, and then those with the most room.
         candidates = sorted(
             (receiver for receiver in receivers if not receiver.has_failed),
             key=lambda r: (
                 len(own.blob_hashes - r.runs[path].blob_hashes),
-                r.runs[path].stored_order < own.published_order,
+                r.runs[path].published_order < own.published_order,
                 -r.free_byte_count,
             ),
         )
-        while len(holders) < REQUIRED_COPY_COUNT:
-            if (receiver := _choose_receiver(iter(candidates), holders)) is None:
-                break
+        stable_count = self._count_required_stable(receivers)
+        while receiver := choose_next_holder(
+            candidates, (r for r in candidates if not r.is_preemptible), holders, stable_count, True
+        ):
             candidates.remove(receiver)
             try:
-                if self._offer_history(path, receiver):
-                    if not run.is_current and own.stored_order > own.published_order:
-                        # Its leader may have published it, and the next run's record may list it.
-                        self._offer_history(path, receiver, is_published=False)
+                if all(self._offer_history(path, receiver, kind) for kind in kinds):
                     holders.append(receiver)
             except OSError as error:
                 receiver.has_failed = isinstance(error, TimeoutError)
         return holders
 
+    def _list_history_kinds(self, path: Path, own: RunListing) -> list[bool]:
+        """Return is_published for each history of path that its receivers need.
+
+        The leader of an inactive run may have published the stored record, and the next run's
+        record may list it. In the current run, such a record is a vote, which only a leader moves.
+        """
+        has_later = not self._runs[path].is_current and own.stored_order > own.published_order
+        return [True] * (own.retention is not None) + [False] * has_later
+
     def _plan_offers(
-        self, path: Path, steps: dict[int, dict[ChunkKey, int] | None], receivers: list[_Receiver]
-    ) -> dict[_Receiver, list[ChunkOffer]]:
-        offers: defaultdict[_Receiver, list[ChunkOffer]] = defaultdict(list)
+        self,
+        path: Path,
+        newest: RunListing,
+        steps: dict[int, dict[ChunkKey, int] | None],
+        receivers: list[Receiver],
+    ) -> dict[Receiver, list[ChunkOffer]]:
+        run, stable_count = self._runs[path], min(1, self._count_required_stable(receivers))
+        first_recent_step = newest.retention.first_step if newest.retention else 0
+        run_byte_count = sum(sum(sizes.values()) for sizes in steps.values() if sizes)
+        offers: defaultdict[Receiver, list[ChunkOffer]] = defaultdict(list)
         for step, sizes in steps.items():
-            byte_counts: dict[_Receiver, int] = {}
-            for receiver, key, size in self._assign_chunks(path, step, sizes or {}, receivers):
+            is_permanent = not run.is_current or step < first_recent_step
+            placement = ChunkPlacement(receivers, stable_count, is_permanent, run_byte_count)
+            byte_counts: dict[Receiver, int] = {}
+            for receiver, key, size in self._assign_chunks(
+                path, step, sizes or {}, receivers, placement
+            ):
                 if byte_counts.get(receiver, MAX_OFFER_BYTES) >= MAX_OFFER_BYTES:
                     disk_id, byte_counts[receiver] = receiver.client.peer.machine.disk_id, 0
-                    offers[receiver].append(ChunkOffer(disk_id, self._runs[path], step, []))
+                    offer = ChunkOffer(disk_id, run, step, [], is_permanent, self._save_byte_count)
+                    offers[receiver].append(offer)
                 offers[receiver][-1].keys.append(key)
                 byte_counts[receiver] += size
         return offers
 
     def _assign_chunks(
-        self, path: Path, step: int, sizes: dict[ChunkKey, int], receivers: list[_Receiver]
-    ) -> Iterator[tuple[_Receiver, ChunkKey, int]]:
+        self,
+        path: Path,
+        step: int,
+        sizes: dict[ChunkKey, int],
+        receivers: list[Receiver],
+        placement: ChunkPlacement,
+    ) -> Iterator[tuple[Receiver, ChunkKey, int]]:
         """Yield the receivers that must confirm each chunk, with its key and its size."""
-        listed: defaultdict[ChunkKey, list[_Receiver]] = defaultdict(list)
+        listed: defaultdict[ChunkKey, list[Receiver]] = defaultdict(list)
         for receiver in receivers:
             for key in sizes.keys() & receiver.runs[path].chunks.get(step, ()):
                 listed[key].append(receiver)
-        working = [receiver for receiver in receivers if not receiver.has_failed]
-        for key, size in sizes.items() if working else ():
+        for key, size in sizes.items():
             holders = [r for r in listed[key] if key in r.confirmed.get((path, step), ())]
-            # Machines that leave together choose the same receivers for a chunk.
-            start = zlib.crc32(key[0].to_bytes(8)) % len(working)
-            others = [] if key in self._unreadable else working[start:] + working[:start]
-            while len(holders) < REQUIRED_COPY_COUNT:
-                candidates = itertools.chain(
-                    (r for r in listed[key] if not r.has_failed),
-                    (r for r in others if r.free_byte_count >= size),
-                )
-                if (chosen := _choose_receiver(candidates, holders)) is None:
-                    break
-                chosen.free_byte_count -= 0 if chosen in listed[key] else size
-                holders.append(chosen)
-                yield chosen, key, size
+            offset = zlib.crc32(key[0].to_bytes(8))
+            sent_size = None if (path, step, key) in self._unreadable else size
+            for receiver in placement.choose_receivers(holders, listed[key], offset, sent_size):
+                yield receiver, key, size
 
-    def _send_offers(self, path: Path, receiver: _Receiver, offers: list[ChunkOffer]) -> None:
+    def _send_offers(self, path: Path, receiver: Receiver, offers: list[ChunkOffer]) -> None:
         """Each failure rules out a chunk, a receiver or its free space, so that planning ends."""
         try:
-            self._identify_run(path, receiver)
-            for offer in offers:
-                self._send_offer(path, receiver, offer)
+            receiver.has_failed = not self._identify_run(path, receiver)
+            for offer in () if receiver.has_failed else offers:
+                if not self._send_offer(path, receiver, offer):
+                    receiver.free_byte_count = 0
+                    break
         except OSError:
             receiver.has_failed = True
 
-    def _identify_run(self, path: Path, receiver: _Receiver) -> None:
-        """Without a record, any job with equal settings could take the receiver's directory."""
-        run, listing = self._runs[path], receiver.runs[path]
-        if not (run.is_current or listing.retention) and summarize_run(path).retention:
-            self._offer_history(path, receiver)
+    def _identify_run(self, path: Path, receiver: Receiver) -> bool:
+        """Return whether receiver could hand the chunks on. No leader sends it an inactive run."""
+        listing = receiver.runs[path]
+        if listing.is_current or self._runs[path].settings_hash is None:
+            return True
+        own = summarize_run(path)
+        has_record = listing.retention if own.retention else listing.stored_order != (0, 0)
+        kinds = self._list_history_kinds(path, own)
+        return bool(has_record or not kinds) or self._offer_history(path, receiver, kinds[0])
 
-    def _offer_history(self, path: Path, receiver: _Receiver, is_published: bool = True) -> bool:
+    def _offer_history(self, path: Path, receiver: Receiver, is_published: bool) -> bool:
+        """Return whether receiver then has path's published or stored history, or a later one."""
+        store, client = Replica(path), receiver.client
+
         def record_part(blob_hash: str, part_index: int) -> None:
             """A part that is sent again, because the receiver discarded it, is no progress."""
-            if (key := (receiver.client.peer, path, blob_hash, part_index)) not in self._sent_parts:
+            if (key := (client.peer, path, blob_hash, part_index)) not in self._sent_parts:
                 self._sent_parts.add(key)
                 self._report_progress(1)
 
-        return offer_history(path, self._runs[path], receiver.client, is_published, record_part)
+        def read_history() -> History:
+            if (history := store.read_history(is_published=is_published)) is None:
+                raise DamagedHistoryError(f"the history in {path} is damaged")
+            return history
+
+        record = store.read_published_record() if is_published else store.read_stored_record()
+        if record is None:
+            raise DamagedHistoryError(f"the history in {path} is damaged")
+        offer = HistoryOffer(
+            disk_id=client.peer.machine.disk_id,
+            run=replace(self._runs[path], run_id=record.run_id),
+            order=record.order,
+            is_published=is_published,
+            promise=store.read_promise(),
+            file_hashes=list_offered_files(store, record),
+            byte_count=store.count_history_bytes(),
+            save_byte_count=self._save_byte_count,
+        )
+        return client.offer_history(offer, read_history, store.blobs, record_part)
 
     def _report_progress(self, copy_count: int) -> None:
         if self._can_complete:
             self._confirmed_count += copy_count
             self._supervisor.send_report(CopiesAdvanced(self._confirmed_count))
 
-    def _send_offer(self, path: Path, receiver: _Receiver, offer: ChunkOffer) -> None:
+    def _send_offer(self, path: Path, receiver: Receiver, offer: ChunkOffer) -> bool:
+        """Return False if receiver has not stored a chunk that it was sent."""
+
         def read_states(keys: list[ChunkKey]) -> Iterator[bytes | None]:
             states = HistoryStore(path).checkpoints.read_chunks(offer.step, keys)
             for key, state in zip(keys, states, strict=True):
                 if state is None:
-                    self._unreadable.add(key)
+                    self._unreadable.add((path, offer.step, key))
                 yield state
 
         missing = receiver.client.offer_chunks(offer, read_states)
@@ -314,34 +387,10 @@ class CopySender:
             receiver.confirmed[path, offer.step] |= confirmed
             if offer.step <= self._last_steps[path]:
                 self._report_progress(len(confirmed))
-        if not missing <= self._unreadable:
-            receiver.free_byte_count = 0
+        return all((path, offer.step, key) in self._unreadable for key in missing)
 
 
-def offer_history(
-    path: Path,
-    run: RunKey,
-    client: PeerClient,
-    is_published: bool = True,
-    record_part: RecordPart | None = None,
-) -> bool:
-    """Return whether the peer then has path's published or stored history, or a later one."""
-    store, own = Replica(path), summarize_run(path)
-
-    def read_history() -> History:
-        if (history := store.read_history(is_published=is_published)) is None:
-            raise DamagedHistoryError(f"the history in {path} is damaged")
-        return history
-
-    disk_id = client.peer.machine.disk_id
-    order = own.published_order if is_published else own.stored_order
-    head = store.read_history(is_published=is_published, is_head_only=True)
-    hashes = frozenset(list_intact_files(store, head) if head else ())
-    offer = HistoryOffer(disk_id, run, order, is_published, own.promise, hashes)
-    return client.offer_history(offer, read_history, store.blobs, record_part)
-
-
-def _is_deleted_run(path: Path, run: RunKey, receivers: list[_Receiver]) -> bool:
+def _is_deleted_run(path: Path, run: RunKey, receivers: list[Receiver]) -> bool:
     """Return whether path is an inactive copy of a run that was exported, and not resumed since."""
     listings = [receiver.runs[path] for receiver in receivers]
     deleted_steps = [item.deleted_step for item in listings if item.deleted_step is not None]
@@ -367,14 +416,3 @@ def _list_retained_chunks(path: Path, newest: RunListing) -> dict[int, dict[Chun
         if items != []
         and (not retention or step >= retention.first_step or step in retention.steps)
     }
-
-
-def _choose_receiver(candidates: Iterator[_Receiver], holders: list[_Receiver]) -> _Receiver | None:
-    """Return the first of candidates outside the zones of holders, or else outside holders."""
-    zones, fallback = {holder.client.peer.zone for holder in holders} - {None}, None
-    for candidate in candidates:
-        if candidate not in holders:
-            if candidate.client.peer.zone not in zones:
-                return candidate
-            fallback = fallback or candidate
-    return fallback

@@ -26,8 +26,10 @@ class Departure:
         self.is_announced = False  # each leader is sent a Leaving message
         self.is_switch_pending = False  # the process exits once it has stored the leader's request
         self.is_handed_over = self._is_released = False
-        directory = resources.settings.data_directory
-        self._sender = CopySender(directory, resources.tls, resources.supervisor)
+        settings = resources.settings
+        self._sender = CopySender(
+            settings.data_directory, resources.tls, resources.supervisor, settings.is_preemptible
+        )
         self._is_superseded = threading.Event()  # of the last ConfirmCopies
         self._copy_thread = SerialThread("handover")
 
@@ -67,7 +69,9 @@ class Departure:
         self, request: protocol.ConfirmCopies, send: Send, is_superseded: threading.Event
     ) -> None:
         sender, timeout_s = self._sender, self._resources.failure_timeout_s
-        for result in repeat_attempts(sender, lambda: request.peers, timeout_s, is_superseded):
+        for result in repeat_attempts(
+            sender, lambda: request.peers, timeout_s, is_superseded, request.save_byte_count
+        ):
             self._resources.supervisor.send_report(summarize_attempt(result))
             if result.is_complete:
                 send(protocol.CopiesConfirmed(request.number, sorted(result.machines)))
