@@ -79,8 +79,13 @@ class Ring:
                     workers[0].reporter.send(protocol.GenerationEnded(self._number))
                     for worker in workers:
                         worker.start = None
-                elif is_forced or (not is_busy and self._world.clock.random.random() < 0.5):
+                elif is_forced or (not is_busy and self._is_save_due()):
                     self._save(is_last)
+
+    def _is_save_due(self):
+        if self._plan.save_interval_s is None:
+            return self._world.clock.random.random() < 0.5
+        return any(worker.is_save_overdue() for worker in self._workers)
 
     def _waits_for_publication(self):
         if self._plan.first_save == "blocking" and self._step == self._plan.step:

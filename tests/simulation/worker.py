@@ -64,7 +64,7 @@ class Worker(SupervisedProcess):
         self.supervisor.terminate(notice_s)
 
     def announce_leave(self):
-        self.is_leaving, self._contact = True, None
+        self.is_leaving, self._contact, self._noticed_at_s = True, None, self.clock.now_s
         if self._connection:
             self._connection.send(protocol.Leaving())
 
@@ -119,10 +119,22 @@ class Worker(SupervisedProcess):
 
     def _describe_generation(self):
         is_ending = self.start and self.start.generation == self.ending_generation
-        if self.start and self._has_published and not (self.is_halting or is_ending):
-            plan = b"" if self.start.rank else self.start.plan
-            return protocol.RunningGeneration(self.start.generation, self._saved.step, plan)
-        return None
+        if not self.start or self.is_halting or is_ending:
+            return None
+        has_stepped = self.step_generation == self.start.generation
+        if not (self._has_published or (self.plan.first_save == "skipped" and has_stepped)):
+            return None
+        plan = b"" if self.start.rank else self.start.plan
+        step = self._saved.step if self._saved else self.plan.step
+        return protocol.RunningGeneration(self.start.generation, step, plan, self.first_entry_step)
+
+    def is_save_overdue(self):
+        """Like the Saver, it has no timer of an earlier process, and is overdue after a notice."""
+        after_step = self._requested_after_step
+        if after_step is not None and (self._saved is None or self._saved.step <= after_step):
+            return True
+        is_before_notice = self.is_leaving and self._saved_at_s < self._noticed_at_s
+        return is_before_notice or self.clock.now_s >= self._saved_at_s + self.plan.save_interval_s
 
     def receive(self, connection, message):
         if connection is not self._connection:
@@ -170,7 +182,12 @@ class Worker(SupervisedProcess):
                 self._begin_generation(message, connection)
             case protocol.Adopt(_, step):
                 self.reporter.redirect(connection.send)
-                self.is_saving &= self._saved.step > step or self._saved.is_last
+                if self._saved:
+                    self.is_saving &= self._saved.step > step or self._saved.is_last
+            case protocol.RequestSave(number, step) if (
+                self.start and self.start.generation == number
+            ):
+                self._requested_after_step = step
             case protocol.Prepare():
                 self._prepare_generation(message, connection)
             case protocol.EndGeneration(number):
@@ -179,7 +196,7 @@ class Worker(SupervisedProcess):
                 self.is_halting = self._is_start_halted = True
             case protocol.Published(number, step) if self.start and self.start.generation == number:
                 self.is_saving, self.first_entry_step = False, step
-                self._has_published = True
+                self._has_published, self._published_at_s = True, self._saved_at_s
                 self.disk.delete_checkpoints(message.retention)
             case protocol.CopyChunks(fetches, duration_s):
                 if delay_s := duration_s or self._world.copy_delays_s.get(self.host):
@@ -293,6 +310,10 @@ class Worker(SupervisedProcess):
         self._standby = None
         self.reporter, self._has_published = Reporter(connection.send), False
         self.is_loaded = self.is_saving = self.is_halting = False
+        self._saved = self._requested_after_step = None
+        if start.memory_action == "discard":
+            self._published_at_s = self.clock.now_s
+        self._saved_at_s = self._published_at_s
         if start.memory_action != "discard":
             assert previous_plan.job == self.plan.job, "the memory is of another job revision"
         if start.memory_action == "commit":
@@ -386,7 +407,7 @@ class Worker(SupervisedProcess):
         self.start = None
 
     def start_save(self, is_last, overflow):
-        self.is_saving, chunks = True, self.list_held_chunks()
+        self.is_saving, self._saved_at_s, chunks = True, self.clock.now_s, self.list_held_chunks()
         is_wrong = self.host in self._world.wrong_holders
         self._saved = saved = protocol.Saved(
             generation=self.start.generation,

@@ -18,6 +18,8 @@ from exactring.storage.directories.machine_record import Peer
 from exactring.storage.ledger.entry import LedgerEntry
 from exactring.system.version import UNREPORTED_VERSION
 
+MAX_SAVE_INTERVAL_S = 30.0  # if Plan.save_interval_s is None
+
 
 class Welcome(Message, frozen=True):
     """Sent on connection and then as the coordinator's heartbeat."""
@@ -191,6 +193,13 @@ class EndGeneration(Message, frozen=True):
     generation: Natural
 
 
+class RequestSave(Message, frozen=True):
+    """Save at the next step boundary, unless generation has begun a save after after_step."""
+
+    generation: Natural
+    after_step: int
+
+
 class Halt(Message, frozen=True):
     """Save at the next step boundary and stop there."""
 
@@ -315,6 +324,7 @@ CoordinatorMessage = (
     | Prepare
     | CancelPreparation
     | EndGeneration
+    | RequestSave
     | Halt
     | Restart
     | CoordinatorStopped

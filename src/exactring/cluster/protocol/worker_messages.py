@@ -18,11 +18,12 @@ from exactring.system.version import UNREPORTED_VERSION
 
 
 class RunningGeneration(Struct, frozen=True):
-    """A generation that has published a save, and has neither ended nor been told to halt."""
+    """A generation that trains past its first save, if any, and was not told to end or halt."""
 
     number: Natural
-    save_step: Natural  # of the newest save that the worker has begun
+    save_step: Natural  # of the newest save that the worker has begun, or else the plan's
     plan: bytes  # from rank 0 only
+    first_entry_step: Natural = 0  # the worker has the unpublished entries from here on
 
 
 class Hello(Message, frozen=True, kw_only=True):

@@ -76,6 +76,7 @@ class WorkerGeneration:
             resources, self._reporter.send, self.cancellation, self.plan.save_interval_s
         )
         self._last_round: Future[None] | None = None  # of the prefetch
+        self._first_entry_step = self.plan.step  # of its ledger, when it began
         self.extra_flags = SaveFlags(0)
         self.has_ended = False
         self.standby: StandbyExecutor | None = None  # of plan.attempt; set before run
@@ -100,11 +101,13 @@ class WorkerGeneration:
         report = self.saver.report
         requests_end = bool(self.extra_flags & (SaveFlags.HALT | SaveFlags.END))
         is_ending = self.has_ended or self.cancellation.is_cancelled or requests_end
-        if is_ending or report is None or not self.saver.published_started_at_s:
+        has_stepped = (loop := self.step_loop) is not None and loop.recent_step_s > 0
+        needs_no_save = self.plan.first_save == "skipped" and has_stepped
+        if is_ending or not (needs_no_save or self.saver.published_started_at_s):
             return None
-        return RunningGeneration(
-            self.number, report.step, b"" if self._start.rank else self._start.plan
-        )
+        plan = b"" if self._start.rank else self._start.plan
+        save_step = report.step if report else self.plan.step
+        return RunningGeneration(self.number, save_step, plan, self._first_entry_step)
 
     def follow_leader(self, published_step: int, send: Send) -> None:
         self._reporter.redirect(send)
@@ -163,6 +166,8 @@ class WorkerGeneration:
         chunks = np.flatnonzero((ring_plan.holders == start.rank).any(axis=1)).tolist()
         with timer.measure_phase("reserve_chunks"):
             layout, held_state = retained_state.begin_generation(start, plan, chunks)
+        if retained_state.entries:
+            self._first_entry_step = retained_state.entries[0].step
         loader, loaded_chunks = (
             ChunkLoader(resources, start, plan, self.cancellation),
             retained_state.loaded_chunks,

@@ -288,6 +288,8 @@ class _WorkerProcess:
             case protocol.Restart() if not self._exit_requested.is_set():
                 _logger.warning("restarting, because an integrity check has failed")
                 os._exit(RESTART_EXIT_CODE)
+            case protocol.RequestSave(number, step) if generation and generation.number == number:
+                generation.saver.requested_after_step = step
             case protocol.Halt() if generation:
                 generation.extra_flags |= SaveFlags.HALT
             case protocol.Published(number) if generation and generation.number == number:

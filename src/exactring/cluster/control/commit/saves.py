@@ -2,10 +2,11 @@
 
 A worker reports each save twice: when it has hashed its chunks, and when they are durable. A save
 is submitted once all hashes agree and each chunk is durable in two failure domains: two zones, or
-two machines if the generation has only one zone.
+two machines if only one zone was up when it began.
 """
 
 import functools
+import math
 from collections import defaultdict
 from collections.abc import Collection, Sequence
 from dataclasses import dataclass, field
@@ -46,6 +47,7 @@ class StateDivergedError(Exception):
 @dataclass
 class _Save:
     reports: dict[int, Saved] = field(default_factory=dict)  # by rank
+    started_at_s: float = -math.inf  # of the first report
     durable_ranks: set[int] = field(default_factory=set)
     domains: defaultdict[int, set[Domain]] = field(default_factory=lambda: defaultdict(set))
     durable_chunk_count: int = 0  # of the chunks that are in MIN_HOLDER_COUNT domains
@@ -73,6 +75,10 @@ class SaveCollector:
         self._submitted: _Save | None = None  # until it is published
         self._submitted_order = (-1, False)
         self.published_step = -1  # of this generation's newest published save
+        self.published_started_at_s = -math.inf  # likewise
+        # Since when a machine outside the generation could be the second zone of a chunk.
+        self.second_zone_since_s = math.inf
+        self._entry_rank = 0  # of a worker that has the entries after checked_step
         self._unwritten_ranks: dict[int, set[int]] = {}  # by step, of the recent saves
         self._repair_at_s: dict[int, float] = {}  # likewise
         self._retained_steps = self._list_retained_steps()
@@ -85,8 +91,9 @@ class SaveCollector:
             context.timed_step = latest.record.step if latest else 0
         context.timed_step = min(context.timed_step, step)
 
-    def adopt(self, published_step: int) -> None:
+    def adopt(self, published_step: int, entry_rank: int) -> None:
         """Ignore the saves up to published_step, which an earlier leader has published."""
+        self._entry_rank = entry_rank
         self.checked_step, self._submitted_order = published_step, (published_step, False)
         self.published_step = self._context.timed_step = published_step
 
@@ -94,6 +101,25 @@ class SaveCollector:
     def is_saving(self) -> bool:
         """Some worker has reported a save that is not published yet."""
         return bool(self._save.reports) or self._submitted is not None
+
+    @property
+    def awaits_second_zone(self) -> bool:
+        """Only a generation with a machine of that zone can complete the current save."""
+        return self._save.started_at_s >= self.second_zone_since_s
+
+    @property
+    def is_last_save(self) -> bool:
+        return any(saved.is_last for saved in self._save.reports.values())
+
+    @functools.cached_property
+    def sole_zones(self) -> set[str | None]:
+        """The zones that have all holders of some chunk."""
+        chunk_zones: defaultdict[int, set[str | None]] = defaultdict(set)
+        if any(worker.hello.zone for worker in self._workers):
+            for worker, chunks in zip(self._workers, self._held_chunks, strict=True):
+                for chunk in chunks:
+                    chunk_zones[chunk].add(worker.hello.zone)
+        return {zones.pop() for zones in chunk_zones.values() if len(zones) == 1} - {None}
 
     def is_written(self, step: int) -> bool:
         """Return False while a slow holder has not written the submitted save of step."""
@@ -114,6 +140,8 @@ class SaveCollector:
             if saved.is_durable:
                 self._unwritten_ranks.get(saved.step, set()).discard(rank)
             return
+        if not save.reports:
+            save.started_at_s = self._context.now_s
         save.reports.setdefault(rank, saved)
         first = next(iter(save.reports.values()))
         if (saved.order, saved.chain_hash) != (first.order, first.chain_hash):
@@ -124,7 +152,7 @@ class SaveCollector:
             save.manifest = self._assemble_manifest()
             if saved.step > self.checked_step:
                 request = protocol.SendEntries(self._number, self.checked_step + 1, saved.step)
-                self._context.send(self._workers[0].connection_id, request)
+                self._context.send(self._workers[self._entry_rank].connection_id, request)
         self._submit_if_complete()
 
     def receive_entries(self, worker: Worker) -> None:
@@ -144,7 +172,7 @@ class SaveCollector:
         if save is None or published is None or not self._publisher.is_caught_up:
             return None
         self._submitted, first = None, save.reports[0]
-        self.published_step = first.step
+        self.published_step, self.published_started_at_s = first.step, save.started_at_s
         interval_s = SAVE_INTERVAL_PER_WORKER_S * len(self._workers)
         message = protocol.Published(
             self._number, first.step, published.record.retention, interval_s
@@ -198,7 +226,7 @@ class SaveCollector:
 
     def _submit_if_complete(self) -> None:
         context, save, publisher = self._context, self._save, self._publisher
-        if save.manifest is None or save.durable_at_s is None:
+        if save.manifest is None or save.durable_at_s is None or self.awaits_second_zone:
             return
         saved = save.reports[0]
         step, is_archive = saved.step, self._context.archives.retains_step(saved.step)

@@ -37,6 +37,9 @@ MAX_OVERDUE_SHARE = 0.25
 # Copying this many chunks of a spare save at once would fill a link for over a second, and all
 # steps wait for that machine (journal/held-joins.md).
 MIN_PACED_CHUNK_COUNT = 128
+# In failure timeouts. For this long, leaves delay all copies but the required ones and those of the
+# spare save, because a notice is short. Further leaves do not extend it.
+NOTICE_DURATION = 6
 
 
 class Repair:
@@ -53,6 +56,8 @@ class Repair:
         self._generation: Generation | None = None
         self._archives: tuple[CheckpointId, ...] = ()
         self._leaving_machines: frozenset[str] = frozenset()
+        self._no_leave_at_s = context.now_s  # the last time at which no machine was leaving
+        self._is_notice_period = False
         self._fetches: dict[Machine, list[tuple[int, protocol.Fetch]]] = {}  # of the last round
         self._round_steps: set[int] = set()  # of its checkpoints, until it is cancelled
         self._settled: set[CheckpointId] = set()  # the last round found no further copy to make
@@ -97,10 +102,11 @@ class Repair:
         if inputs != (self._machines, self._generation, self._archives, self._leaving_machines):
             self._machines, self._generation, self._archives, self._leaving_machines = inputs
             self._prompt_round_count = PROMPT_ROUND_COUNT
-        step = generation.saves.published_step if generation else record.step
-        may_choose = publisher.is_caught_up and not context.leaving_machines
+        self._update_notice_period()
+        has_saved = generation and generation.save_count
+        step = generation.saves.published_step if generation and has_saved else record.step
         is_older_obsolete = partial(self._is_older_spare_save_obsolete, published)
-        if may_choose and self._spares.choose_save(
+        if publisher.is_caught_up and self._spares.choose_save(
             publisher, machines, step, generation is None, is_older_obsolete
         ):
             self._prompt_round_count, self._is_spare_incomplete = PROMPT_ROUND_COUNT, True
@@ -129,6 +135,21 @@ class Repair:
             self._settled_at_s = context.now_s
         if publisher.is_caught_up and is_older_obsolete():
             publisher.update_record(spare_saves=record.spare_saves[1:])
+
+    def _update_notice_period(self) -> None:
+        context = self._context
+        if not context.leaving_machines:
+            self._no_leave_at_s = context.now_s
+        ends_at_s = self._no_leave_at_s + NOTICE_DURATION * context.timeout_s
+        is_notice_period = bool(context.leaving_machines) and context.now_s < ends_at_s
+        if is_notice_period != self._is_notice_period:
+            self._is_notice_period, self._prompt_round_count = is_notice_period, PROMPT_ROUND_COUNT
+
+    def _list_staying(self, machines: list[Machine]) -> list[Machine]:
+        return [machine for machine in machines if machine.id.name not in self._leaving_machines]
+
+    def _is_delayed(self, record: CommitRecord, checkpoint: CheckpointId) -> bool:
+        return self._is_notice_period and checkpoint not in record.spare_saves[-1:]
 
     def _awaits_lost_machine(self) -> bool:
         """Only its copies are missing, and each of their chunks has two others."""
@@ -186,7 +207,7 @@ class Repair:
         self._copying = {w for w in connected if roster.is_usable(roster.get_machine(w))}
         self._overdue = set(filter(roster.is_connected, self._overdue))
         are_few = len(self._copying | self._overdue) <= MAX_OVERDUE_SHARE * len(machines)
-        is_overdue = context.now_s > self._round_deadline_s and not context.leaving_machines
+        is_overdue = context.now_s > self._round_deadline_s
         if self._copying and are_few and is_overdue:
             self._overdue |= self._copying
             self._copying, self._has_finished_copies = set(), True
@@ -222,6 +243,7 @@ class Repair:
                 inputs = (
                     tuple(listing.get_chunk_mask(checkpoint, manifest) for listing in listings),
                     (spare.copy_count, frozenset(spare.receivers), is_permanent, is_spare_save),
+                    self._is_delayed(record, checkpoint),
                     context.external_checkpoints.find_copy(checkpoint, context.now_s) is None,
                 )
                 copies = []
@@ -229,7 +251,7 @@ class Repair:
                     copies = self._plan_copies(record, checkpoint, manifest, spare, take_space)
                 if not copies:
                     settled_inputs.add(inputs)
-                if not (copies or busy or self._leaving_machines):
+                if not (copies or busy or self._is_delayed(record, checkpoint)):
                     self._settled.add(checkpoint)
                 for machine, fetch in (item for item in copies if item[0] not in busy):
                     fetches.setdefault(machine, []).append((checkpoint.step, fetch))
@@ -268,17 +290,17 @@ class Repair:
             return []
         replica_count = context.run.options.count_replicas(len(zones), len(zones))
         spare_count = spare.copy_count if spare.receivers else 0
+        delayed = leaving if self._is_delayed(record, checkpoint) else ()
         stable_copies = self._place_stable_copies(record, checkpoint, on_disk, take_space)
         missing = place_copies(
             context.layout,
             {name: on_disk[name] + stable_copies.get(name, []) for name in zones},
             zones,
             replica_count,
-            # A notice is short, so only the copies that cannot wait are made within it.
-            copy_count=MIN_HOLDER_COUNT if leaving else replica_count + spare_count,
+            copy_count=MIN_HOLDER_COUNT if delayed else replica_count + spare_count,
             spare_machines={machine.id.name for machine in spare.receivers},
             other_chunks=set().union(*(on_disk[name] for name in on_disk.keys() - zones.keys())),
-            skipped_chunks=set().union(*(on_disk.get(name, ()) for name in leaving)),
+            skipped_chunks=set().union(*(on_disk.get(name, ()) for name in delayed)),
             take_space=take_space,
         )
         for name, stable_chunks in stable_copies.items():
@@ -288,8 +310,9 @@ class Repair:
             # One machine reads each chunk that none has; the next round makes its replicas.
             absent = set(range(self._context.layout.chunk_count)).difference(*on_disk.values())
             planner.add_source(Source("origin", path=external.directory), absent)
+            names = list(zones)
             for chunk in sorted(absent):
-                missing.setdefault(machines[chunk % len(machines)].id.name, []).append(chunk)
+                missing.setdefault(names[chunk % len(names)], []).append(chunk)
         usable_chunks = set().union(*(on_disk[m.id.name] for m in machines if missing))
         for machine in dict.fromkeys(machines + sources) if missing else ():
             source = Source("disk", machine.id.name, machine.choose_worker().address)
@@ -311,10 +334,11 @@ class Repair:
         take_space: Callable[..., bool],
     ) -> dict[str, list[int]]:
         """They count as spare copies. Those of an archive leave room for the spare saves."""
-        context, stable = self._context, list_stable_machines(self._machines, record)
+        context = self._context
+        stable = self._list_staying(list_stable_machines(self._machines, record))
         is_spare_save = checkpoint in record.spare_saves
         is_retained = is_spare_save or checkpoint in record.archives
-        if self._leaving_machines or not (stable and is_retained):
+        if self._is_delayed(record, checkpoint) or not (stable and is_retained):
             return {}
         busy = set(map(self._roster.get_machine, self._overdue | self._deleting))
         receivers = [machine.id.name for machine in stable if machine not in busy]
@@ -331,9 +355,10 @@ class Repair:
 
     def _is_older_spare_save_obsolete(self, published: History) -> bool:
         """Return whether the newer one has all copies for which the disks have room."""
-        if len(published.record.spare_saves) < 2:
+        machines = self._list_staying(self._machines)
+        if len(published.record.spare_saves) < 2 or not machines:
             return False
-        checkpoint, machines = published.record.spare_saves[-1], self._machines
+        checkpoint = published.record.spare_saves[-1]
         manifest = published.manifests.get(checkpoint.manifest_hash, b"")
         on_disk = list_disk_chunks(machines, checkpoint, manifest)
         copy_count = count_fewest_copies(on_disk.values(), self._context.layout.chunk_count)
@@ -341,7 +366,8 @@ class Repair:
         spare_count = max(1, self._spares.count_copies(len(machines)))
         if checkpoint in self._settled:
             return copy_count >= replica_count
-        stable = [on_disk[m.id.name] for m in list_stable_machines(machines, published.record)]
+        stable_machines = self._list_staying(list_stable_machines(self._machines, published.record))
+        stable = [on_disk[machine.id.name] for machine in stable_machines]
         if stable and not count_fewest_copies(stable, self._context.layout.chunk_count):
             return False
         return copy_count >= replica_count + spare_count

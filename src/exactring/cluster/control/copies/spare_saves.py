@@ -164,6 +164,8 @@ class SpareSaves:
         if newest is None or newest in record.spare_saves or not machines:
             return False
         may_release = bool(record.spare_saves) and step == record.step and not is_last
+        if self._context.leaving_machines and not self.count_copies(len(machines)):
+            may_release = False  # the few that stay may not have the later saves yet
         if newest != self._newest:
             self._save_interval_s = now_s - self._newest_at_s
             self._newest, self._newest_at_s = newest, now_s

@@ -40,8 +40,8 @@ class SurplusCopies:
         if context.now_s < self._next_round_at_s or context.run.options.replicas == "all":
             return []
         self._next_round_at_s = context.now_s + ROUND_INTERVAL * context.timeout_s
-        machines = list(filter(roster.has_promised, roster.machines.values()))
-        if not machines or any(machine.is_leaving for machine in machines):
+        promised = filter(roster.has_promised, roster.machines.values())
+        if not (machines := [machine for machine in promised if not machine.is_leaving]):
             return []
         if (archive_count := len(published.record.archives)) != self._archive_count:
             self._archive_count = archive_count

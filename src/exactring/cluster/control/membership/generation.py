@@ -149,7 +149,8 @@ class Generation:
         """Take over the workers' running generation, if this leader could have planned it."""
         running = [worker.hello.running for worker in self.workers]
         matches = (r and r.number == self.number and r.save_step >= published_step for r in running)
-        if not all(matches):
+        first_steps = [item.first_entry_step if item else 0 for item in running]
+        if not all(matches) or min(first_steps) > published_step + 1:
             return False
         machine_count = len({member.machine for member in self.members})
         replica_count = self._context.run.options.count_replicas(machine_count, len(self.members))
@@ -176,7 +177,7 @@ class Generation:
             return False
         self.held_chunks += list_held_chunks(holders, len(self.workers))
         self.plan, self.has_deferred_moves = plan, NO_PEER in holders
-        self.saves.adopt(published_step)
+        self.saves.adopt(published_step, first_steps.index(min(first_steps)))
         self.is_training, self.save_count = True, 1
         self._broadcast(protocol.Adopt(self.number, published_step))
         return True

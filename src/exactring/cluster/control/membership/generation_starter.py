@@ -11,6 +11,7 @@ from exactring.cluster.control.copies.external_checkpoints import (
 )
 from exactring.cluster.control.copies.placement import MIN_HOLDER_COUNT
 from exactring.cluster.control.health.failure_policy import find_shortage
+from exactring.cluster.control.health.needed_machines import lacks_second_zone
 from exactring.cluster.control.membership.generation import Generation, describe_members
 from exactring.cluster.control.membership.rank_order import order_workers
 from exactring.cluster.control.membership.recovery_state import (
@@ -58,6 +59,8 @@ class GenerationStarter:
         survey = self._state.survey
         if self._state.is_shutting_down and not self._state.is_stop_requested:
             self._state.pause_reason = SHUTDOWN_REASON
+            return
+        if survey.request_earlier_entries(self._state.number, self._state.get_last_step()):
             return
         if self._resume_from_memory(usable, workers):
             return
@@ -108,7 +111,8 @@ class GenerationStarter:
         survey, latest = self._state.survey, self._publisher.latest
         responsive = list(filter(self._roster.is_responsive, workers))
         admitted = self._list_admitted_workers(responsive)
-        if not admitted or find_shortage(self._context, restrict_machines(usable, set(admitted))):
+        is_short = find_shortage(self._context, restrict_machines(usable, set(admitted)))
+        if not admitted or is_short or lacks_second_zone(self._roster, admitted):
             self._refresh_listings()
             return False
         if not survey.has_answers(admitted) or self._state.broken_links.resolve_reports():
@@ -278,6 +282,8 @@ class GenerationStarter:
             successor = None  # a prefetched chunk needs a holder for its last changes
         generation.detours = self._state.broken_links.plan_detours(generation.members)
         first_save = self._choose_first_save(point, last_step)
+        if first_save == "skipped" and not self._has_two_ledgers(point, workers, memories):
+            first_save = "background"
         generation.start(point, last_step, first_save, successor, self._find_patched_generation())
         self._state.generation, self._state.has_started, self._state.external = (
             generation,
@@ -310,7 +316,22 @@ class GenerationStarter:
             return "background"
         is_archive = self._context.archives.includes_step(point.step)
         is_ordinary_step = latest.record.head_step <= point.step < last_step and not is_archive
-        return "skipped" if is_ordinary_step else "background"
+        is_due = self._state.save_deadline.is_due
+        return "skipped" if is_ordinary_step and not is_due else "background"
+
+    def _has_two_ledgers(
+        self, point: RestorePoint, workers: list[Worker], memories: list[MemoryState | None]
+    ) -> bool:
+        """Return whether two machines could give the next leader the unpublished entries."""
+        published = self._publisher.published
+        first_step = published.record.step + 1 if published else 0
+        machines = {
+            worker.hello.machine
+            for worker, memory, action in zip(workers, memories, point.memory_actions, strict=True)
+            if (memory.first_entry_step if memory and action != "discard" else point.step)
+            <= first_step
+        }
+        return len(machines) >= MIN_HOLDER_COUNT
 
 
 def _list_running_machines(workers: list[Worker]) -> list[str]:

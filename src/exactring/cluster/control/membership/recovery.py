@@ -10,6 +10,11 @@ from exactring.cluster.control.copies.placement import MIN_HOLDER_COUNT
 from exactring.cluster.control.health.failure_policy import find_shortage
 from exactring.cluster.control.health.health_monitor import STOP_TIMEOUT_FACTOR, HealthMonitor
 from exactring.cluster.control.health.losses import LossDetector
+from exactring.cluster.control.health.needed_machines import (
+    lacks_second_zone,
+    lift_stable_quarantines,
+    list_other_zone_machines,
+)
 from exactring.cluster.control.membership.failure_reports import FailureReports
 from exactring.cluster.control.membership.generation import Generation
 from exactring.cluster.control.membership.generation_starter import GenerationStarter
@@ -81,6 +86,7 @@ class Recovery(RecoveryState):
     def advance_recovery(self) -> None:
         self._check_health()
         self._roster.lift_zone_quarantines()
+        lift_stable_quarantines(self._roster)
         self.failure_policy.readmit_holders(self._has_saved_step)
         usable = self._roster.list_usable()
         workers = [
@@ -136,9 +142,9 @@ class Recovery(RecoveryState):
             self._losses.record_suspect(worker, generation)
         others = set(filter(roster.is_responsive, generation.workers))
         is_short = find_shortage(self._context, restrict_machines(roster.list_usable(), others))
-        if not (is_short or self.is_complete) and generation.count_fewest_holders(
-            others.__contains__
-        ):
+        if is_short or self.is_complete or lacks_second_zone(roster, others):
+            return
+        if generation.count_fewest_holders(others.__contains__):
             self.end_generation(f"{describe_worker(members[0])} is silent")
 
     def _ping_workers(self, workers: list[Worker]) -> None:
@@ -223,7 +229,9 @@ class Recovery(RecoveryState):
             generation.record_phases(worker, message.phases_s)
 
     def _supervise_generation(self, generation: Generation, workers: list[Worker]) -> None:
+        self._find_second_zone(generation)
         generation.announce_publication()
+        self.save_deadline.enforce_deadline(generation)
         if self._publisher.published:
             self.failure_policy.record_saved_step(self._publisher.published.record.step)
         eligible = set(workers)
@@ -238,6 +246,10 @@ class Recovery(RecoveryState):
             step < later_step <= self.get_last_step() for later_step in self.list_external()
         ):
             self.end_generation("a backup has a later step than the recomputation")
+        elif generation.saves.awaits_second_zone and (
+            self.is_stop_requested or generation.saves.is_last_save
+        ):
+            self.end_generation("workers joined")
         elif self.is_stop_requested:
             recomputed_step = self.get_recomputed_step()
             if recomputed_step is None or recomputed_step >= self.get_stop_step():
@@ -248,23 +260,37 @@ class Recovery(RecoveryState):
         else:
             if generation.is_training and not self._roster.suspicion.suspects:
                 self._losses.report_losses()  # suspects that are lost together share the blame
+            if generation.is_training:  # so that losses at different times do not add up
+                self._publisher.replace_absent_members()
             self._prepare_successor(generation, workers)
         if self.is_complete or generation.is_halting:
             self.admission.cancel_preparation()
 
+    def _find_second_zone(self, generation: Generation) -> None:
+        """A save that began earlier still counts, so a crash loop in that zone prevents none."""
+        zones = () if self.is_shutting_down else generation.saves.sole_zones
+        times_s = [
+            machine.connected_at_s
+            for machine in (list_other_zone_machines(self._roster, zones) if zones else ())
+            if generation.ranks.keys().isdisjoint(machine.workers.values())
+        ]
+        generation.saves.second_zone_since_s = min(times_s, default=math.inf)
+
     def _prepare_successor(self, generation: Generation, workers: list[Worker]) -> None:
         """Admit in batches, and only between saves, so that a flapping worker is harmless."""
-        is_blocked = bool(self._publisher.missing_machines)  # no save can be published
+        saves = generation.saves
+        is_blocked = bool(self._publisher.missing_machines) or saves.awaits_second_zone
         if any(worker.heartbeat.page_error for worker in generation.workers):
             is_blocked = True  # during an outage of the store, only the absent machines have them
             self._roster.lift_optional_quarantines()
         may_start = (generation.is_training or is_blocked) and self.timers.is_join_due(generation)
         workers = [w for w in workers if not (w.is_leaving or self._roster.is_suspect(w))]
-        is_prepared = self.admission.advance_preparation(generation, workers, may_start, is_blocked)
+        is_urgent = is_blocked or saves.second_zone_since_s < math.inf
+        is_prepared = self.admission.advance_preparation(generation, workers, may_start, is_urgent)
         has_saved = generation.save_count > 0 or not saves_at_start(generation)
         if is_prepared and is_blocked:  # the workers may be waiting for a publication or for pages
             self._end_prepared_generation()
-        elif is_prepared and has_saved and not generation.saves.is_saving:
+        elif is_prepared and has_saved and not saves.is_saving:
             generation.request_end()
 
     def _end_prepared_generation(self) -> None:

@@ -5,6 +5,7 @@ import math
 
 from exactring.cluster.control.commit.known_ledger import KnownLedger
 from exactring.cluster.control.commit.publisher import Publisher
+from exactring.cluster.control.commit.save_deadline import SaveDeadline
 from exactring.cluster.control.context import Context
 from exactring.cluster.control.copies.external_checkpoints import (
     ExternalCheckpoint,
@@ -39,6 +40,7 @@ class RecoveryState:
         self.survey = Survey(context, roster, self.ledger, job_hash)
         self.timers = RecoveryTimers(context, roster)
         self.admission = Admission(context, roster)
+        self.save_deadline = SaveDeadline(context)
         self.generation: Generation | None = None
         self.has_started = False
         self.is_complete = False  # the last step, or the step of a requested stop, is published

@@ -91,6 +91,23 @@ class Survey:
         is_usable = is_in_range and memory.step <= last_step
         return memory if is_usable and self._ledger.is_consistent(memory) else None
 
+    def request_earlier_entries(self, generation_number: int, last_step: int) -> bool:
+        """Load the entries before those of the joiners, and return whether a request was sent.
+
+        A joiner's ledger begins at its join, which may be later than all that a new leader knows.
+        """
+        known_count, memories = len(self._ledger.entries), self._memories
+        step = max((item.first_entry_step for item in memories.values() if item), default=0)
+        for worker in filter(self._roster.is_responsive, memories) if step > known_count else ():
+            if (memory := self.get_usable_memory(worker, last_step)) and memory.step >= known_count:
+                self._entry_source = worker
+                request = protocol.SendEntries(
+                    generation_number, known_count, min(step, memory.step)
+                )
+                self._context.send(worker.connection_id, request)
+                return True
+        return False
+
     def request_missing_entries(
         self,
         generation_number: int,

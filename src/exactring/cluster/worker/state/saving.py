@@ -13,7 +13,7 @@ from dataclasses import dataclass
 
 from msgspec.structs import replace
 
-from exactring.cluster.protocol import DiskFailed, Published, Saved
+from exactring.cluster.protocol import MAX_SAVE_INTERVAL_S, DiskFailed, Published, Saved
 from exactring.cluster.worker.cancellation import Cancellation, CancelledError
 from exactring.cluster.worker.resources import Resources, Send
 from exactring.numerics.held_state import HeldState
@@ -22,7 +22,6 @@ from exactring.storage.checkpoints.manifest import hash_chunk_state
 from exactring.system import failpoints
 
 MIN_INTERVAL_S = 0.25
-MAX_INTERVAL_S = 30.0
 COMPUTE_COST_FACTOR = 60  # saving takes about 1/60 of a worker's processor time
 DISK_COST_FACTOR = 4  # and keeps the disk busy for at most a quarter of the time
 
@@ -75,6 +74,7 @@ class Saver:
         self._inherited_at_s = self.started_at_s  # the same, before this generation
         self.published_step = 0
         self.report: Saved | None = None  # of the last save, without its hashes
+        self.requested_after_step: int | None = None  # of the last RequestSave
         self._lock = threading.Lock()
         cancellation.add_callback(self._is_published.set)
 
@@ -99,7 +99,9 @@ class Saver:
         adaptive_s = max(self._adaptive_interval_s, self._min_interval_s)
         if elapsed_s < (adaptive_s if fixed_s is None else fixed_s):
             flags |= SaveFlags.EARLY
-        if elapsed_s >= (MAX_INTERVAL_S if fixed_s is None else fixed_s):
+        report, after_step = self.report, self.requested_after_step
+        is_requested = after_step is not None and (report is None or report.step <= after_step)
+        if elapsed_s >= (MAX_SAVE_INTERVAL_S if fixed_s is None else fixed_s) or is_requested:
             flags |= SaveFlags.OVERDUE
         return flags
 
