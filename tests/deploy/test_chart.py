@@ -94,3 +94,12 @@ def test_bad_values_are_refused_by_name(values, message):
 @requires_helm
 def test_long_release_name_is_refused():
     assert "longer than 40 characters" in run_helm_template({}, "w" * 41).stderr
+
+
+@requires_helm
+def test_the_liveness_probe_begins_only_after_the_first_healthy_answer():
+    """The coordinator's port is open while it copies its inputs, which may take 30 minutes."""
+    [container] = get_pod_spec(render_objects({})["Job", "week-coordinator-1"])["containers"]
+    startup, liveness = container["startupProbe"], container["livenessProbe"]
+    assert startup.get("exec") == liveness["exec"]
+    assert startup["periodSeconds"] * startup["failureThreshold"] >= 30 * 60

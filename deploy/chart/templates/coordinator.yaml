@@ -82,11 +82,15 @@ spec:
             {{- end }}
           ports:
             - {name: coordinator, containerPort: 7400}
-          # The port opens after the job's inputs are read. An httpGet probe has no certificate.
-          startupProbe: {tcpSocket: {port: coordinator}, periodSeconds: 2, failureThreshold: 900}
-          livenessProbe:
-            exec:
+          # The port opens before the job's inputs are copied. An httpGet probe has no certificate.
+          startupProbe:
+            exec: &health
               command: [python, /run/exactring/files/check_health.py, "7400", /run/exactring/credentials]
+            periodSeconds: 2
+            timeoutSeconds: 15
+            failureThreshold: 900
+          livenessProbe:
+            exec: *health
             periodSeconds: 20
             timeoutSeconds: 15
             failureThreshold: 6

@@ -81,6 +81,7 @@ class SliceTrainer:
         self.job = job
         # If set, a slice is one micro-batch, so that all its backward rows stay in operands.
         self.keeps_factors = False
+        self.count_progress: Callable[[], None] = lambda: None  # called before each micro-batch
         self._sums_gradients = True  # otherwise only the statistics are valid
         network = describe_network(job, layout, weights, describe_dropout(job))
         self._level_tables = network.level_tables
@@ -113,6 +114,7 @@ class SliceTrainer:
         """A second workspace on the same weights, for the slice that this worker recomputes."""
         trainer = SliceTrainer(self.job, self._layout, self._weights, self._pool, is_layered=False)
         trainer.selector, trainer._sums_gradients = self.selector, False
+        trainer.count_progress = self.count_progress
         return trainer
 
     @functools.cached_property
@@ -138,12 +140,14 @@ class SliceTrainer:
         read_batch: ReadBatch,
         wait_for_units: WaitForUnits = lambda _: ALL_UNITS,
         chosen: ChosenRecords | None = None,
+        raise_if_aborted: Callable[[], None] = lambda: None,
     ) -> None:
         """Start the positions start to stop of a step's batch, as its weights become final.
 
         The previous slice's results stay valid until wait_for_units first returns, and its
         gradients and operands until that returns ALL_UNITS. Under forward sampling, chosen is the
-        result of self.selector for these positions, if the caller has it already.
+        result of self.selector for these positions, if the caller has it already. raise_if_aborted
+        is called before each micro-batch, so that a recovery does not wait for a long slice.
         """
         wait_for_units(0)
         if self.selector is None or self._pilot is None or start == stop:
@@ -154,7 +158,7 @@ class SliceTrainer:
 
             if self.selector:  # the next slices may have positions
                 self.selector.load_pilots(step)
-            self._start_rows(step, stop - start, read_rows, wait_for_units)
+            self._start_rows(step, stop - start, read_rows, wait_for_units, raise_if_aborted)
             return
         packed_pilots = self.selector.load_pilots(step)
         chosen = chosen or self.selector.select_records(step, range(start, stop), read_batch)
@@ -162,12 +166,16 @@ class SliceTrainer:
         if self._sampler is None:
             terms[BACKWARD_COUNT_INDEX] = len(chosen.positions)
             terms.view(np.uint64)[BACKWARD_DIGEST_INDEX] = compute_index_digest(chosen.positions)
-        self.start_records(step, chosen, wait_for_units)
+        self.start_records(step, chosen, wait_for_units, raise_if_aborted)
         self._micro_batch.pilot_sums[:] = self._pilot.sums
         self._statistics += terms
 
     def start_records(
-        self, step: int, records: ChosenRecords, wait_for_units: WaitForUnits = lambda _: ALL_UNITS
+        self,
+        step: int,
+        records: ChosenRecords,
+        wait_for_units: WaitForUnits = lambda _: ALL_UNITS,
+        raise_if_aborted: Callable[[], None] = lambda: None,
     ) -> None:
         """Like start_slice, for records at any positions, and without the pilot."""
 
@@ -175,7 +183,7 @@ class SliceTrainer:
             batch = Batch._make(array[start:stop] for array in records.batch)
             return ForwardRows(records.positions[start:stop], batch)
 
-        self._start_rows(step, len(records.positions), read_rows, wait_for_units)
+        self._start_rows(step, len(records.positions), read_rows, wait_for_units, raise_if_aborted)
 
     def run_layers(self, layer_index: int) -> None:
         """Finish the layers from layer_index up; this step reads their weights no more."""
@@ -270,8 +278,18 @@ class SliceTrainer:
         self._unsummed_count = 0  # samples whose embedding deltas are not in _embedding_sums
 
     def _start_rows(
-        self, step: int, row_count: int, read_rows: _ReadRows, wait_for_units: WaitForUnits
+        self,
+        step: int,
+        row_count: int,
+        read_source_rows: _ReadRows,
+        wait_for_units: WaitForUnits,
+        raise_if_aborted: Callable[[], None],
     ) -> None:
+        def read_rows(start: int, stop: int) -> ForwardRows:
+            raise_if_aborted()
+            self.count_progress()
+            return read_source_rows(start, stop)
+
         def prepare_units(unit_count: int) -> int:
             stop_unit = wait_for_units(unit_count)
             add_up_sums(*self._weight_sums)  # those of an unfinished layer are not used

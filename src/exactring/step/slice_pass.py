@@ -61,7 +61,15 @@ class SlicePass:
 
     def start_slice(self, wait_for_units: WaitForUnits) -> None:
         start, stop, chosen = self.positions.start, self.positions.stop, self._chosen
-        self._trainer.start_slice(self._step, start, stop, self._read_batch, wait_for_units, chosen)
+        self._trainer.start_slice(
+            self._step,
+            start,
+            stop,
+            self._read_batch,
+            wait_for_units,
+            chosen,
+            self._raise_if_aborted,
+        )
 
     def compute_statistics(self) -> Int64Array:
         """Run the slice through all layers. Its statistics depend on all its results."""
@@ -89,7 +97,7 @@ class SlicePass:
         self._checksummed_prefetch = ChecksummedArrays("records", *batch, *other_arrays)
 
     def _read_batch(self, start: int, stop: int) -> Batch:
-        self._raise_if_aborted()  # a recovery must not wait for the rest of a long slice
+        self._raise_if_aborted()  # the pilot's selection reads outside the trainer's loop
         self._read_indices.append(self._get_indices(range(start, stop)))
         rows = slice(start - self.positions.start, stop - self.positions.start)
         if self._prefetched is not None and rows.stop <= len(self._prefetched.labels):

@@ -1,4 +1,7 @@
+import errno
 import hashlib
+import io
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -54,3 +57,19 @@ def test_a_model_with_other_shapes_is_refused(tmp_path):
     write_random_model(tmp_path, Layout(build_job(hidden_sizes=(8, 9))))
     with pytest.raises(InputError, match="tensor shapes"):
         ModelFile(tmp_path, Layout(build_job(hidden_sizes=(9, 8))))
+
+
+def test_a_short_read_is_not_a_truncated_file(tmp_path, monkeypatch):
+    class BadSectorFile(io.FileIO):
+        def read(self, size):
+            if self.tell() == stop_offset:
+                raise OSError(errno.EIO, "Input/output error")
+            return super().read(min(size, stop_offset - self.tell()))
+
+    layout = Layout(build_job(hidden_sizes=(300,)))
+    write_random_model(tmp_path, layout)
+    model_file = ModelFile(tmp_path, layout)
+    stop_offset = (tmp_path / "model.safetensors").stat().st_size - 4
+    monkeypatch.setattr(Path, "open", lambda path, *_, **__: BadSectorFile(path))
+    with pytest.raises((OSError, InputError), match="Input/output"):
+        list(model_file.read_chunks([layout.chunk_count - 1]))

@@ -1,8 +1,10 @@
 """The `worker` command: its checks, and the program of each process that it supervises."""
 
+import errno
 import gc
 import importlib
 import os
+import time
 from collections.abc import Mapping
 from contextlib import closing
 from functools import partial
@@ -34,11 +36,13 @@ from exactring.storage.directories.history import HistoryStore
 from exactring.storage.directories.run_directory import COORDINATOR_DIRECTORY, MACHINES_DIRECTORY
 from exactring.storage.directories.run_switch import enter_directory, is_switch_requested
 from exactring.system.files import TEMPORARY_SUFFIX
-from exactring.system.locks import LOCK_TIMEOUT_S, DirectoryLock
+from exactring.system.locks import LOCK_FILE, LOCK_TIMEOUT_S, DirectoryLock
 from exactring.system.resources import raise_open_file_limit
 
 MAX_PORT = 65_535
 MAX_NAME_LENGTH = 255
+PORT_TIMEOUT_S = 30.0  # a killed worker keeps its port until the kernel has freed its memory
+_PORT_POLL_INTERVAL_S = 0.05
 
 
 def run_supervisor(settings: WorkerSettings, interval_programs: Mapping[Role, Program]) -> None:
@@ -47,11 +51,12 @@ def run_supervisor(settings: WorkerSettings, interval_programs: Mapping[Role, Pr
     Worker i listens on settings.port + i. Call this in a process that has only one thread.
     """
     _check_settings(settings)
+    has_predecessor = os.path.exists(settings.data_directory / LOCK_FILE)
     with reclassify_disk_faults():
         lock = lock_data_directory(settings.data_directory)
     with closing(lock):
         for index in range(settings.machine_worker_count if settings.port else 1):
-            open_listener(settings.host, settings.port + index).close()  # or it is a usage error
+            _wait_for_port(settings.host, settings.port + index, PORT_TIMEOUT_S * has_predecessor)
         programs = Programs(
             {
                 Role.WORKER: _run_supervised_worker,
@@ -69,6 +74,19 @@ def run_supervisor(settings: WorkerSettings, interval_programs: Mapping[Role, Pr
         )
     if outcome.exit_code:
         raise build_error(outcome.exit_code, outcome.message)
+
+
+def _wait_for_port(host: str, port: int, timeout_s: float) -> None:
+    """Raise InputError unless the port is free within timeout_s."""
+    deadline_s = time.monotonic() + timeout_s
+    while True:
+        try:
+            return open_listener(host, port).close()
+        except InputError as error:
+            is_in_use = getattr(error.__cause__, "errno", None) == errno.EADDRINUSE
+            if not is_in_use or time.monotonic() >= deadline_s:
+                raise
+        time.sleep(_PORT_POLL_INTERVAL_S)
 
 
 def lock_data_directory(directory: Path, timeout_s: float = LOCK_TIMEOUT_S) -> DirectoryLock:

@@ -165,4 +165,5 @@ def create_engine(
     source = prefetcher or _open_records(resources.settings, plan, schedule)
     weights = ComputeWeights(layout)
     trainer = SliceTrainer(job, layout, weights, resources.pool)
+    trainer.count_progress = resources.watchdog.count_progress
     return Engine(job, schedule, source, weights, trainer, resources, versions)

@@ -33,7 +33,7 @@ _STEP_TIME_DECAY = 0.75
 
 
 class UnconfirmedOverflowError(Exception):
-    """A step that no second worker has recomputed overflows, as a flipped bit can make it do."""
+    """A step overflows, as a flipped bit in it or in an earlier unchecked step can make it do."""
 
     def __init__(self, step: int) -> None:
         super().__init__(f"the overflow at step {step} must be recomputed")
@@ -182,7 +182,8 @@ class StepLoop:
         summary = summarize_step(job, self._layout, step, outcome.statistics, outcome.update_counts)
         if summary.overflow is not None:
             self._held_state.rollback()
-            if not self._executor.context.plan.is_recomputed(step):
+            plan = self._executor.context.plan  # a fraction may have omitted the steps before
+            if plan.recompute_fraction < 1 and step not in plan.recomputed_steps:
                 raise UnconfirmedOverflowError(step)
             return summary.overflow, SaveFlags(0)
         entry = build_step_entry(job, previous, step, samples, summary, outcome.digest)

@@ -88,7 +88,11 @@ class ModelFile:
             return next(self._parts)
         with self._path.open("rb", buffering=0) as file:
             file.seek(offset)
-            return file.read(byte_count)
+            content = file.read(byte_count)
+            # A short read precedes a bad sector's EIO. Only an empty one is the end of the file.
+            while len(content) < byte_count and (rest := file.read(byte_count - len(content))):
+                content += rest
+            return content
 
 
 def group_by_band(layout: Layout, chunk_indices: Iterable[int]) -> list[list[int]]:

@@ -8,9 +8,9 @@ import msgspec
 import numpy as np
 from msgspec.structs import replace
 
-from exactring.datasets.bundle_files import JOB_NAME
+from exactring.datasets.bundle_files import JOB_NAME, MAX_JOB_BYTES
 from exactring.datasets.manifest import OTHER_CATEGORY
-from exactring.datasets.regular_files import MAX_DOCUMENT_BYTES, read_regular_file
+from exactring.datasets.regular_files import read_regular_file
 from exactring.errors import InputError
 from exactring.job.arrays import Int32Array, Int64Array
 from exactring.job.layout import Layout
@@ -65,7 +65,7 @@ def _read_parent_layout(directory: Path, job: Job, row_maps: Sequence[RowMap]) -
     sampler = get_numerics(job.numerics_version).sampler
     if job.model.parent_weights_hash and sampler.has_forward_sampling:
         try:
-            content = read_regular_file(directory / JOB_NAME, MAX_DOCUMENT_BYTES)
+            content = read_regular_file(directory / JOB_NAME, MAX_JOB_BYTES)
             parent = msgspec.json.decode(content, type=_ParentJob)
         except (OSError, *DECODE_ERRORS) as error:
             raise InputError(f"cannot read {directory / JOB_NAME}: {error}") from error
