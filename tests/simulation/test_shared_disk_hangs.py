@@ -5,6 +5,7 @@ from random import Random
 import pytest
 
 from exactring.cluster.control.health.findings import Finding
+from exactring.cluster.protocol import Heartbeat
 from tests.simulation.scaling import run_until_event
 from tests.simulation.world import run_for
 from tests.support.simulation.gray_failures import get_status, list_quarantined
@@ -30,6 +31,21 @@ def test_a_hang_of_most_disks_pauses_the_job_without_blame(seed, machine_count, 
     run_for(world, 7)
     run_until_event(world, "saved")
     assert get_status(world).state == "running" and not list_quarantined(world)
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_a_hang_of_all_training_threads_quarantines_nobody(seed):
+    world, _ = create_world(5, seed)
+    generator, now_s = Random(seed), world.clock.now_s
+    starts_s = {name: now_s + generator.uniform(0, 0.5) for name in world.workers}
+
+    def create_heartbeat(name):
+        blocked_s = world.clock.now_s - starts_s[name]
+        return Heartbeat(0.0, "working", blocked_s=blocked_s if 0 < blocked_s < 5 else 0.0)
+
+    world.create_heartbeat = create_heartbeat
+    run_for(world, 7)
+    assert not list_quarantined(world)
 
 
 def test_a_disk_that_hangs_longer_than_the_others_is_quarantined():

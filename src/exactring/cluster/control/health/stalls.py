@@ -1,9 +1,11 @@
 """Progress deadlines: for a worker that hangs, and for a generation in which all workers wait."""
 
+import math
 from collections import Counter
 from collections.abc import Collection
 
 from exactring.cluster.control.context import Context
+from exactring.cluster.control.health.disk_stalls import MAX_STALL_SKEW
 from exactring.cluster.control.health.findings import Finding
 from exactring.cluster.control.membership.generation import Generation, compute_link_timeout_s
 from exactring.cluster.control.roster import STALL_LIMIT, Roster, Worker
@@ -19,16 +21,22 @@ class StallDetector:
     def __init__(self, context: Context, roster: Roster) -> None:
         self._context, self._roster = context, roster
         self._page_wait_reason: str | None = None
+        self._shared_until_s = -math.inf
 
     def find_hung_machines(self) -> list[Finding]:
         """Return a finding for each machine that cannot work. If most hang, none is to blame."""
+        context, roster = self._context, self._roster
+        skew_s = MAX_STALL_SKEW * context.timeout_s
+        suspects = [w for w in roster.workers.values() if self._find_problem(w.heartbeat, skew_s)]
+        if 2 * len({worker.hello.machine for worker in suspects}) > len(roster.machines):
+            self._shared_until_s = context.now_s + skew_s
+        if context.now_s < self._shared_until_s or roster.disk_stalls.is_shared:
+            return []
         problems = {
             worker.hello.machine: problem
-            for worker in self._roster.workers.values()
+            for worker in suspects
             if (problem := self._find_problem(worker.heartbeat))
         }
-        if 2 * len(problems) > len(self._roster.machines) or self._roster.disk_stalls.is_shared:
-            return []
         return [Finding(machine_id, "hung", problem) for machine_id, problem in problems.items()]
 
     def measure_idle_s(self, workers: list[Worker]) -> float:
@@ -63,17 +71,18 @@ class StallDetector:
             return False
         return min(self.measure_idle_s(workers), context.now_s - generation.started_at_s) > limit_s
 
-    def _find_problem(self, heartbeat: Heartbeat) -> str | None:
+    def _find_problem(self, heartbeat: Heartbeat, skew_s: float = 0.0) -> str | None:
+        """skew_s shortens each limit, because the heartbeats of a shared hang arrive apart."""
         timeout_s = self._context.timeout_s
         if heartbeat.lacks_descriptors:
             return "it has no free file descriptors"
         if heartbeat.store_problem:
             return heartbeat.store_problem
-        if heartbeat.blocked_s > STALL_LIMIT * timeout_s:
+        if heartbeat.blocked_s + skew_s > STALL_LIMIT * timeout_s:
             return "its training thread is blocked"
         if heartbeat.activity == "working" and heartbeat.step_s:
             limit_s = max(MIN_BUSY_LIMIT * timeout_s, BUSY_STEP_COUNT * heartbeat.step_s)
-            if heartbeat.no_progress_s > limit_s:
+            if heartbeat.no_progress_s + skew_s > limit_s:
                 return "its training thread makes no progress"
         return None
 
