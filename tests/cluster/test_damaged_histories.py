@@ -1,6 +1,7 @@
 """A machine stores no damaged history, and an unreadable copy is replaced from an intact one."""
 
 import random
+from unittest import mock
 
 import pytest
 from msgspec.structs import replace
@@ -8,10 +9,12 @@ from msgspec.structs import replace
 from exactring.cluster import protocol
 from exactring.cluster.replica import Replica
 from exactring.cluster.run_reader import DirectoryReader
+from exactring.cluster.worker.leader.machine_requests import answer_request
 from exactring.errors import CorruptionError
 from exactring.storage.checkpoints.chunk_file import ChunkState
 from exactring.storage.checkpoints.manifest import hash_chunk_state
 from exactring.storage.commit_record import EMPTY_HASH, Retention
+from exactring.storage.directories.ledger_spool import LedgerSpool
 from tests.support.cluster.damaged_histories import fail_reads
 from tests.support.jobs import build_job
 from tests.support.ledgers import build_ledger
@@ -95,6 +98,16 @@ def test_machine_with_an_unreadable_file_keeps_its_vote(tmp_path, monkeypatch, p
     commit_history(store, SECOND)
     assert store.read_machine_state().is_history_readable
     assert store.read_history(is_published=True) == SECOND
+
+
+def test_probe_asks_for_a_job_file_that_has_become_unreadable(tmp_path, monkeypatch):
+    store = create_store(tmp_path)
+    fail_reads(monkeypatch, tmp_path, "job-*")
+    resources = mock.MagicMock(history=store, settings=mock.Mock(data_directory=tmp_path))
+    replies = []
+    answer_request(resources, protocol.Probe(), LedgerSpool(tmp_path), replies.append)
+    assert replies[0].runs.current.run_id == FIRST.record.run_id
+    assert not replies[0].is_history_readable
 
 
 @pytest.mark.parametrize("pattern", ["ledger-*", "job-*", "state.json"])

@@ -7,8 +7,8 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from exactring.job.hashes import hash_job, hash_job_settings
-from exactring.storage.commit_record import DeletedRun
-from exactring.storage.directories.blobs import DamagedHistoryError
+from exactring.storage.commit_record import CommitRecord, DeletedRun, Hash
+from exactring.storage.directories.blobs import DamagedHistoryError, is_media_error
 from exactring.storage.directories.history_reader import HistoryReader
 from exactring.storage.directories.machine_record import (
     RunSummary,
@@ -120,7 +120,7 @@ def build_run_summary(path: Path) -> RunSummary | None:
     store = HistoryReader(path)
     try:
         if record := store.read_stored_record():
-            ending = store.has_job_ended(), store.read_finished_job_hashes()
+            ending = _read_ending(store, record)
             return RunSummary(
                 record.settings_hash, record.run_id, record.epoch, *ending, record.job_hashes
             )
@@ -130,6 +130,19 @@ def build_run_summary(path: Path) -> RunSummary | None:
     if (summary := read_run_entry(path).summary) and summary.settings_hash == settings_hash:
         return summary
     return RunSummary(settings_hash) if settings_hash else None
+
+
+def _read_ending(store: HistoryReader, record: CommitRecord) -> tuple[bool, tuple[Hash, ...]]:
+    """Return has_ended and finished_job_hashes. The next record replaces an unreadable job file."""
+    try:
+        return store.has_job_ended(), store.read_finished_job_hashes()
+    except OSError as error:
+        if not is_media_error(error):
+            raise
+    summary = read_run_entry(store.directory).summary
+    if summary and summary.run_id == record.run_id and summary.finished_job_hashes:
+        return True, summary.finished_job_hashes
+    return store.has_job_ended(), ()  # store no longer reads the job file
 
 
 def _describe_run(path: Path, deleted: dict[str, DeletedRun]) -> StoredRun | None:

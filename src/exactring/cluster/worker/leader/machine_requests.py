@@ -120,5 +120,7 @@ def _perform_request(
             return replace(state, manifests=tuple(filter(None, manifests)))
         case protocol.Probe():
             runs = describe_runs(resources.settings.data_directory)
+            with suppress(OSError):  # after a media error, the state asks for the job
+                store.read_finished_job_hashes()
             return replace(store.read_machine_state(has_listing=True), runs=runs)
     return store.read_machine_state()
