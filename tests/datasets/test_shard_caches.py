@@ -115,22 +115,20 @@ def test_copies_wait_for_a_lost_machine_unless_many_shards_are_uncached(exchange
     exchange.cache.delete_shards([1, 2])
     exchange.cache.set_share([0, 1], [2])
     exchange.list_shards = lambda _: {2}
-    assert refill_twice(exchange, monkeypatch) == {0}
+    assert refill_twice(exchange, monkeypatch) == {0, 2}
     exchange.find_uncached_share = lambda: 0.5
     (pacer := TransferPacer()).download_shard = Mock()
-    assert refill_twice(exchange, monkeypatch, pacer=pacer) == {0, 1}
+    assert refill_twice(exchange, monkeypatch, pacer=pacer) == {0, 1, 2}
     assert not pacer.download_shard.called
-    assert refill_twice(exchange, monkeypatch, elapsed_s=61) == {0, 1, 2}
 
 
-def test_large_second_copies_wait_in_proportion_to_their_total_size(exchange, monkeypatch):
+def test_second_copies_are_neither_delayed_nor_paced(exchange, monkeypatch):
     monkeypatch.setattr(shard_refill, "LAZY_DELAY_S_PER_BYTE", 60 / exchange.cache.shard_bytes)
-    monkeypatch.setattr(shard_refill, "MAX_PROMPT_SPARE_BYTES", exchange.cache.shard_bytes)
     exchange.cache.delete_shards([1, 2])
     exchange.cache.set_share([0], [1, 2])
     exchange.list_shards = lambda _: {1, 2}
-    assert refill_twice(exchange, monkeypatch, elapsed_s=61) == {0}
-    assert refill_twice(exchange, monkeypatch, elapsed_s=121) == {0, 1, 2}
+    (pacer := TransferPacer()).download_shard = Mock()
+    assert refill_twice(exchange, monkeypatch, elapsed_s=0, pacer=pacer) == {0, 1, 2}
 
 
 def test_a_second_owner_also_waits_for_a_lost_machine(exchange, monkeypatch):

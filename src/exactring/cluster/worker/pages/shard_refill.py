@@ -1,7 +1,8 @@
 """Bringing a machine's cache to its share, beside training, after each change of machines.
 
 While many shards are in no cache, steps wait for the store, so shares are downloaded at full speed.
-Any other copy is *lazy*: it starts late, and its bytes are paced (journal/bulk-pages.md).
+So are second copies, without which an outage and one loss pause the job. Any other copy is *lazy*:
+it starts late, and its bytes are paced (journal/bulk-pages.md).
 """
 
 import functools
@@ -27,9 +28,6 @@ _MAX_POLL_INTERVAL_S = 10.0
 _DOWNLOAD_THREAD_COUNT = 4
 # A lost machine often returns with its shards. So a lazy copy of 75 MB waits for 75 s.
 LAZY_DELAY_S_PER_BYTE = 1e-6
-# Second copies matter only during an outage of the store. Beyond this size, they wait for about as
-# long as their paced transfer takes, so a job that would end before they are complete makes none.
-MAX_PROMPT_SPARE_BYTES = 256 << 20
 
 _logger = logging.getLogger(__name__)
 
@@ -52,7 +50,7 @@ def refill_cache(
             if not has_warned:
                 _logger.warning("cannot cache dataset shards: %s", error)
             has_warned = True
-        _copy_spare_share(exchange, pacer)
+        _copy_spare_share(exchange)
         _delete_surplus(exchange)
         time.sleep(interval_s)
         interval_s = min(1.25 * interval_s, _MAX_POLL_INTERVAL_S)
@@ -65,7 +63,7 @@ def _download_share(
     while not cancellation.is_cancelled and (missing := cache.share - cache.list_cached_shards()):
         is_cold = exchange.find_uncached_share() > MAX_LAZY_UNCACHED_SHARE
         pacer.urgent_shards = urgent = missing if is_cold else missing & pacer.urgent_shards
-        if not (missing := urgent or _select_due_shards(cache, missing, cache.shard_bytes)):
+        if not (missing := urgent or _select_due_shards(cache, missing)):
             return
         try:
             exchange.access.check_store()
@@ -78,28 +76,24 @@ def _download_share(
     pacer.urgent_shards -= cache.list_cached_shards()
 
 
-def _select_due_shards(
-    cache: ShardCache, shards: frozenset[int], delay_bytes: int
-) -> frozenset[int]:
-    latest_s = time.monotonic() - LAZY_DELAY_S_PER_BYTE * delay_bytes
+def _select_due_shards(cache: ShardCache, shards: frozenset[int]) -> frozenset[int]:
+    latest_s = time.monotonic() - LAZY_DELAY_S_PER_BYTE * cache.shard_bytes
     return frozenset(x for x in shards if cache.assigned_at_s.get(x, math.inf) <= latest_s)
 
 
-def _copy_spare_share(exchange: PageExchange, pacer: TransferPacer) -> None:
+def _copy_spare_share(exchange: PageExchange) -> None:
     """Copy from the owners, so that the store is read once. No step reads, and so checks, these."""
     cache, readers = exchange.cache, {}
     for shard in cache.spare_share & cache.list_cached_shards():
         if not exchange.peers.cancellation.is_cancelled:
             cache.delete_if_damaged(shard)
-    spare_bytes = len(cache.spare_share) * cache.shard_bytes
-    delay_bytes = spare_bytes if spare_bytes > MAX_PROMPT_SPARE_BYTES else cache.shard_bytes
-    missing = _select_due_shards(cache, cache.spare_share - cache.list_cached_shards(), delay_bytes)
+    missing = cache.spare_share - cache.list_cached_shards()
     for owner in set(exchange.owners[list(missing)].tolist()) - {0}:
         shards = missing & exchange.list_shards(owner)
         readers.update(dict.fromkeys(shards, partial(_request_pages, exchange, owner)))
     with suppress(OSError):  # the next poll tries again
         selected = sorted(readers)[: cache.count_free_shards()]
-        _download_shards(exchange, {shard: readers[shard] for shard in selected}, pacer)
+        _download_shards(exchange, {shard: readers[shard] for shard in selected})
 
 
 def _delete_surplus(exchange: PageExchange) -> None:
