@@ -327,3 +327,14 @@ def test_surplus_copies_are_deleted_before_a_shrunk_disk_is_full(copy_delay_s, i
     for step in range(85, 140):
         run_until_step(world, step)
         assert capacity.get(name) > 0, f"the disk of {name} is full"
+
+
+@pytest.mark.parametrize("zones", ["", "abc"])
+def test_archives_move_off_a_disk_that_the_later_ones_would_fill(zones):
+    world = create_world(6, 600, zones=zones, archive_interval=6, spare_copies=0)
+    capacity = DiskCapacity(world, 400)
+    capacity.limit_free_space(name := list_holders(world)[0], 40)
+    for step in range(10, 600, 10):
+        run_until_step(world, step)
+        assert capacity.get(name) > 0, f"the disk of {name} is full"
+    assert min(count_fewest_copies(world, step) for step in range(6, 580, 6)) == 3

@@ -1,5 +1,6 @@
 """Copying the chunks of retained checkpoints up to the replica count, and to their spare disks."""
 
+import itertools
 from collections import Counter
 from collections.abc import Callable, Sequence
 from functools import partial
@@ -9,6 +10,7 @@ from exactring.cluster.control.commit.publisher import Publisher
 from exactring.cluster.control.commit.voters import list_stable_machines
 from exactring.cluster.control.context import Context
 from exactring.cluster.control.copies.disk_space import CopyBudget
+from exactring.cluster.control.copies.evacuation import Evacuation
 from exactring.cluster.control.copies.placement import MIN_HOLDER_COUNT, place_copies
 from exactring.cluster.control.copies.return_wait import compute_return_wait_s
 from exactring.cluster.control.copies.spare_saves import NO_COPIES, SpareCopies, SpareSaves
@@ -46,7 +48,7 @@ class Repair:
     def __init__(self, context: Context, roster: Roster) -> None:
         self._context, self._roster = context, roster
         self._spares = SpareSaves(context)
-        self._surplus = SurplusCopies(context, roster)
+        self._surplus = SurplusCopies(context, roster, self._spares)
         self._copying: set[Worker] = set()
         self._overdue: set[Worker] = set()  # they get no more while they copy
         self._deleting: set[Worker] = set()  # nor do these
@@ -62,7 +64,7 @@ class Repair:
         self._round_steps: set[int] = set()  # of its checkpoints, until it is cancelled
         self._settled: set[CheckpointId] = set()  # the last round found no further copy to make
         self._prompt_round_count = PROMPT_ROUND_COUNT
-        self._next_round_at_s = context.now_s
+        self._next_round_at_s = context.now_s + RETRY_INTERVAL * context.timeout_s
         self._settled_at_s: float | None = None  # of the last round, if it left nothing to copy
         self._is_spare_incomplete = False  # its copies do not wait for a lost machine
         self._paced_machine_count: int | None = None  # at the start of the round, if it is paced
@@ -111,8 +113,9 @@ class Repair:
         ):
             self._prompt_round_count, self._is_spare_incomplete = PROMPT_ROUND_COUNT, True
             return
-        if self.is_idle and context.now_s >= self._next_round_at_s:
-            self._prompt_round_count = 1
+        if not self._copying and context.now_s >= self._next_round_at_s:
+            self._prompt_round_count = max(1, self._prompt_round_count)
+            self._next_round_at_s = context.now_s + RETRY_INTERVAL * context.timeout_s
             for machine in machines:
                 machine.is_stale = True  # files may have been lost since its last listing
         is_due = self._prompt_round_count > 0
@@ -229,6 +232,8 @@ class Repair:
         chunk_counts: Counter[Machine] = Counter()
         headrooms = self._spares.compute_headrooms(machines, record) if record.spare_saves else {}
         is_partial, budget = False, CopyBudget(context, record.step, machines, headrooms)
+        sizes = (STATE_BYTES_PER_VALUE * context.layout.chunk_value_counts).tolist()
+        evacuation = Evacuation(sizes, self._surplus.count_spare_bytes(machines, record))
         settled_inputs: set[object] = set()  # that need no copy; most archives have the same
         for checkpoint in reversed(checkpoints):
             if is_partial := max(chunk_counts.values(), default=0) >= ROUND_CHUNK_COUNT:
@@ -248,7 +253,14 @@ class Repair:
                 )
                 copies = []
                 if inputs not in settled_inputs:
-                    copies = self._plan_copies(record, checkpoint, manifest, spare, take_space)
+                    copies = self._plan_copies(
+                        record,
+                        checkpoint,
+                        manifest,
+                        spare,
+                        take_space,
+                        evacuation if is_permanent else None,
+                    )
                 if not copies:
                     settled_inputs.add(inputs)
                 if not (copies or busy or self._is_delayed(record, checkpoint)):
@@ -272,7 +284,10 @@ class Repair:
             context.log("repair_started", machine_count=len(fetches), pacing_s=round(pacing_s, 1))
         copy_s = max(pacing_s, largest_count / MIN_COPIED_CHUNKS_PER_S)
         self._round_deadline_s = context.now_s + ROUND_TIMEOUT_FACTOR * context.timeout_s + copy_s
-        self._next_round_at_s = context.now_s + RETRY_INTERVAL * context.timeout_s
+        if evacuation.has_copies:
+            self._surplus.expected_until_s = self._round_deadline_s
+        if fetches:  # its end lists the disks
+            self._next_round_at_s = context.now_s + RETRY_INTERVAL * context.timeout_s
 
     def _plan_copies(
         self,
@@ -281,6 +296,7 @@ class Repair:
         manifest: bytes,
         spare: SpareCopies,
         take_space: Callable[..., bool],
+        evacuation: Evacuation | None,
     ) -> list[tuple[Machine, protocol.Fetch]]:
         context, machines, leaving = self._context, self._machines, self._leaving_machines
         sources = [m for m in self._roster.machines.values() if self._roster.has_promised(m)]
@@ -292,17 +308,29 @@ class Repair:
         spare_count = spare.copy_count if spare.receivers else 0
         delayed = leaving if self._is_delayed(record, checkpoint) else ()
         stable_copies = self._place_stable_copies(record, checkpoint, on_disk, take_space)
+        present = {name: on_disk[name] + stable_copies.get(name, []) for name in zones}
+        low_names = evacuation.low_names if evacuation else set()
+        counts = Counter(itertools.chain(*present.values()) if low_names else ())
+
+        def take_space_for_copy(name: str, chunk: int, is_required: bool) -> bool:
+            is_surplus = name in low_names and counts[chunk] >= replica_count and not is_required
+            return not is_surplus and take_space(name, chunk, is_required)
+
         missing = place_copies(
             context.layout,
-            {name: on_disk[name] + stable_copies.get(name, []) for name in zones},
+            present,
             zones,
             replica_count,
             copy_count=MIN_HOLDER_COUNT if delayed else replica_count + spare_count,
             spare_machines={machine.id.name for machine in spare.receivers},
             other_chunks=set().union(*(on_disk[name] for name in on_disk.keys() - zones.keys())),
             skipped_chunks=set().union(*(on_disk.get(name, ()) for name in delayed)),
-            take_space=take_space,
+            take_space=take_space_for_copy,
         )
+        if evacuation and not (missing or delayed):
+            busy = {worker.hello.machine.name for worker in self._overdue | self._deleting}
+            idle = zones.keys() - busy
+            missing = evacuation.place_copies(present, zones, idle, replica_count, take_space)
         for name, stable_chunks in stable_copies.items():
             missing.setdefault(name, []).extend(stable_chunks)
         planner = FetchPlanner(manifest)

@@ -102,7 +102,7 @@ class SpareSaves:
         """Return each machine's room for a single spare save's copies; none if any has none."""
         if len(record.spare_saves) > 1 or not self.count_copies(len(machines)):
             return {}
-        get_save_bytes = partial(self._count_save_bytes, machine_count=len(machines))
+        get_save_bytes = partial(self.count_save_bytes, machine_count=len(machines))
         has_backup = self._context.run.options.backup_path is not None
         headrooms = compute_headrooms(machines, record, get_save_bytes, has_backup)
         return headrooms if min(headrooms.values(), default=0) >= 0 else {}
@@ -211,7 +211,7 @@ class SpareSaves:
             names = sorted(machine.id.name for machine in machines if machine not in others)
             self._context.low_space_machines = tuple(names)
 
-    def _count_save_bytes(self, machine: Machine, machine_count: int) -> float:
+    def count_save_bytes(self, machine: Machine, machine_count: int) -> float:
         replica_count = self._context.run.options.count_replicas(machine_count, machine_count)
         mean_bytes = replica_count * self._state_byte_count / machine_count
         return max(mean_bytes, self._held_byte_counts[machine.id.name])
@@ -236,7 +236,7 @@ class SpareSaves:
         keys = {machine: state.file_system_id or machine for machine, state in states.items()}
         byte_counts = defaultdict[object, float](float)  # by file system
         for machine, key in keys.items():
-            save_bytes = self._count_save_bytes(machine, machine_count)
+            save_bytes = self.count_save_bytes(machine, machine_count)
             byte_counts[key] += save_count * save_bytes + spare_count * copy_bytes
         return frozenset(
             machine

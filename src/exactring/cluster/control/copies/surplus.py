@@ -11,24 +11,28 @@ from exactring.cluster import protocol
 from exactring.cluster.control.context import Context
 from exactring.cluster.control.copies.disk_space import count_reserved_bytes
 from exactring.cluster.control.copies.placement import MIN_HOLDER_COUNT
+from exactring.cluster.control.copies.spare_saves import RESERVED_SAVE_COUNT, SpareSaves
 from exactring.cluster.control.copies.zones import map_failure_domains
 from exactring.cluster.control.roster import Machine, Roster, Worker
-from exactring.storage.commit_record import CheckpointId, History
+from exactring.storage.checkpoints.manifest import HASH_SIZE
+from exactring.storage.commit_record import CheckpointId, CommitRecord, History
 
 # Durations, as multiples of the failure timeout.
 ROUND_INTERVAL = 0.4
 RETRY_INTERVAL = 12  # for one machine, unless another has connected or it has a new archive
+SAVE_OVERHEAD_BYTES = 3 * 4096  # a save's directory, and the last blocks of its two files
 
 
 class SurplusCopies:
-    def __init__(self, context: Context, roster: Roster) -> None:
-        self._context, self._roster = context, roster
+    def __init__(self, context: Context, roster: Roster, spares: SpareSaves) -> None:
+        self._context, self._roster, self._spares = context, roster, spares
         self._asked_at_s: WeakKeyDictionary[Machine, float] = WeakKeyDictionary()
         # A deletion frees only the reserved space, so these must be asked again after an archive.
         self._deleting: set[Machine] = set()
         self._archive_count = 0
         self._archive_counts: deque[tuple[float, int]] = deque()  # with the time of their round
         self._next_round_at_s = context.now_s
+        self.expected_until_s = -math.inf  # until then, an evacuation creates surplus copies
 
     def request_deletions(self, published: History, is_copying: bool) -> list[Worker]:
         """Return the workers that were asked. No other round may start before they have answered.
@@ -49,9 +53,8 @@ class SurplusCopies:
                 machine.is_stale = True
             while self._deleting:
                 del self._asked_at_s[self._deleting.pop()]
-        step, recent_count = published.record.step, self._count_recent_archives(archive_count)
-        byte_count = sum(count_reserved_bytes(context, step, len(machines), recent_count))
-        low_space = [m for m in machines if _get_free_bytes(m) < byte_count or self._is_full(m)]
+        reserves = self._count_reserves(machines, published.record)
+        low_space = [m for m in machines if _get_free_bytes(m) < reserves[m] or self._is_full(m)]
         low_space = sorted(filter(self._is_due, low_space), key=_get_free_bytes)
         requests: defaultdict[Machine, list[protocol.SurplusCopy]] = defaultdict(list)
         settled_masks: set[tuple[int, ...]] = set()  # without surplus; most archives have the same
@@ -73,9 +76,26 @@ class SurplusCopies:
         for worker, copies in zip(workers, requests.values(), strict=True):
             addresses = {address for copy in copies for address in copy.addresses}
             holders = [peer for peer in peers if peer.address in addresses]
+            byte_count = reserves[roster.get_machine(worker)]
             request = protocol.DeleteSurplus(context.epoch, byte_count, copies, holders)
             context.send(worker.connection_id, request)
         return workers
+
+    def count_spare_bytes(self, machines: list[Machine], record: CommitRecord) -> dict[str, float]:
+        """Return each machine's free space less that below which it deletes surplus copies."""
+        reserves = self._count_reserves(machines, record)
+        return {m.id.name: _get_free_bytes(m) - reserve for m, reserve in reserves.items()}
+
+    def _count_reserves(self, machines: list[Machine], record: CommitRecord) -> dict[Machine, int]:
+        """A share above the mean counts for the saves that may come before the next probe."""
+        context, count = self._context, len(machines) or 1
+        recent_count = self._count_recent_archives(len(record.archives))
+        save_bytes, archive_bytes = count_reserved_bytes(context, record.step, count, recent_count)
+        archive_count = RESERVED_SAVE_COUNT * archive_bytes // max(1, save_bytes)
+        save_count = RESERVED_SAVE_COUNT * bool(save_bytes) + min(archive_count, recent_count + 1)
+        overhead = SAVE_OVERHEAD_BYTES + HASH_SIZE * context.layout.chunk_count
+        shares = {m: self._spares.count_save_bytes(m, count) + overhead for m in machines}
+        return {m: max(save_bytes + archive_bytes, int(save_count * s)) for m, s in shares.items()}
 
     def _count_recent_archives(self, archive_count: int) -> int:
         """Return those of the last RETRY_INTERVAL. As many may follow before a disk is probed."""
@@ -94,7 +114,9 @@ class SurplusCopies:
         return waited_s >= RETRY_INTERVAL * self._context.timeout_s
 
     def _is_due(self, machine: Machine) -> bool:
-        return self._is_overdue(machine) or self._asked_at_s[machine] < self._roster.changed_at_s
+        if self._is_overdue(machine) or self._context.now_s < self.expected_until_s:
+            return True
+        return self._asked_at_s[machine] < self._roster.changed_at_s
 
     def _find_surplus(
         self,
