@@ -293,6 +293,14 @@ class ConfirmCopies(Message, frozen=True):
     save_byte_count: Natural = 0  # each peer's share of a later save; 0 if the job has finished
 
 
+class RestoreCopies(Message, frozen=True):
+    """Make the missing copies of this machine's inactive runs. Answered by CopiesRestored."""
+
+    number: Natural
+    peers: list[Peer]  # this machine among them
+    save_byte_count: Natural  # as in ConfirmCopies
+
+
 class Release(Message, frozen=True):
     """The answer to Leaving. Without a handover, the machine checks its copies and vote itself."""
 
@@ -338,6 +346,7 @@ CoordinatorMessage = (
     | AwaitBackup
     | Peers
     | ConfirmCopies
+    | RestoreCopies
     | Release
     | Done
 )

@@ -214,6 +214,11 @@ class CopiesConfirmed(Message, frozen=True):
     machines: list[MachineId]  # which have those copies
 
 
+class CopiesRestored(Message, frozen=True):
+    number: Natural
+    is_complete: bool
+
+
 class ListingChanged(Message, frozen=True):
     """The answer to the last Probe may be outdated."""
 
@@ -255,6 +260,7 @@ WorkerMessage = (
     | HistoryCopied
     | Leaving
     | CopiesConfirmed
+    | CopiesRestored
     | ListingChanged
     | DoneReceived
     | RequestPlan

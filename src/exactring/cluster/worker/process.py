@@ -35,6 +35,7 @@ from exactring.cluster.worker.leader.stall_reports import is_stall_reporter, rep
 from exactring.cluster.worker.resources import Resources, Send
 from exactring.cluster.worker.state.backup_upload import BackupUploader
 from exactring.cluster.worker.state.history_copy import copy_history
+from exactring.cluster.worker.state.inactive_runs import restore_copies
 from exactring.cluster.worker.state.loading import CopyControl, copy_chunks
 from exactring.cluster.worker.state.saving import SaveFlags
 from exactring.cluster.worker.state.surplus_deletion import delete_surplus
@@ -92,6 +93,7 @@ class _WorkerProcess:
         self._copy_control = CopyControl()  # of the last CopyChunks
         self._deletion_thread = SerialThread("surplus-deletion")
         self._copy_thread = SerialThread("history-copy")
+        self._inactive_run_thread = SerialThread("inactive-runs")
         self._uploader = BackupUploader(history.checkpoints)
         self._send: Send = lambda _: None
         self._exit_requested = asyncio.Event()
@@ -315,6 +317,8 @@ class _WorkerProcess:
                 self._peer_updater.receive_peers(message)
             case protocol.ConfirmCopies():
                 self._departure.confirm_copies(message, send)
+            case protocol.RestoreCopies():
+                self._inactive_run_thread.submit(lambda: restore_copies(resources, message, send))
             case protocol.Release():
                 self._departure.receive_release(message)
             case protocol.Refusal(refusal, version):

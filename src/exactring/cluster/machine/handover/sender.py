@@ -79,6 +79,8 @@ class Confirmation:
 
 
 class CopySender:
+    _is_repair = False
+
     def __init__(
         self,
         directory: Path,
@@ -111,8 +113,12 @@ class CopySender:
             try:
                 self._runs = map_run_directories(self._directory)
                 self._runs |= map_damaged_runs(self._directory, self._runs)
+                if self._is_repair:
+                    self._runs.pop(self._directory, None)
             except OSError as error:
                 self._runs, result.copy_counts[f"unreadable runs ({error})"] = {}, 0
+            if self._is_repair and not self._runs:
+                return result
             peers = sorted(peers, key=lambda peer: peer.machine)
             clients = [PeerClient(peer, self._tls, timeout_s) for peer in peers]
             replies = dict(zip(clients, executor.map(self._read_listing, clients), strict=True))
@@ -150,6 +156,8 @@ class CopySender:
     def _create_receiver(self, client: PeerClient, listing: PeerListing) -> Receiver:
         runs = dict(zip(self._runs, listing.runs, strict=True))
         confirmed = self._confirmed.setdefault(client.peer, defaultdict(set))
+        for path, run in runs.items() if self._is_repair else ():
+            confirmed.update({(path, step): set(keys) for step, keys in run.chunks.items()})
         for (path, step), keys in confirmed.items():
             keys.intersection_update(runs[path].chunks.get(step, ()) if path in runs else ())
         byte_counts = listing.free_byte_count, listing.rolling_byte_count
@@ -388,6 +396,12 @@ class CopySender:
             if offer.step <= self._last_steps[path]:
                 self._report_progress(len(confirmed))
         return all((path, offer.step, key) in self._unreadable for key in missing)
+
+
+class InactiveRunSender(CopySender):
+    """It stays, and is one of its own peers. As in any repair, a listed copy counts unread."""
+
+    _is_repair = True
 
 
 def _is_deleted_run(path: Path, run: RunKey, receivers: list[Receiver]) -> bool:
