@@ -62,8 +62,7 @@ def test_operator_can_accept_the_loss_of_most_voters_of_an_inactive_run(
         assert machines[0].wait(TIMEOUT_S) == 0
     with weeks.start_week(first, "first-with-a-lost-store", "--until-step", 5):
         status = wait_for_status(weeks.url, lambda status: status.saved_step is not None)
-    assert describe_runs(tmp_path / replacement_names[0]).current.run_id == run_id
-    assert status.saved_step == 5 and status.run_id != run_id  # b and c may have shown later steps
+    assert (status.run_id, status.saved_step) == (run_id, 5)
 
 
 def test_restored_disk_of_one_of_two_voters_prevents_an_adoption(tmp_path, weeks):

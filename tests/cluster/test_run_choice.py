@@ -117,7 +117,10 @@ def test_no_new_run_begins_while_the_machine_with_the_run_restarts(tmp_path):
     cluster.roster.disconnect(cluster.roster.machines["a"].choose_worker())
     assert cluster.discover_run("bc", 1000) is None
     (tmp_path / "a").rename(tmp_path / "replaced")
-    assert cluster.discover_run("a") == "leader"
+    assert cluster.discover_run("a") is None  # its name is no proof that the run is lost
+    cluster.discovery.accepts_unknown_saves = True
+    cluster.context.retired_disk_ids.add(cluster.discovery.newest.members[0].disk_id)
+    assert [cluster.discover_run("", 2) for _ in range(3)][-1] == "leader"
 
 
 def test_new_run_waits_for_a_slow_probe_until_the_stall_limit(tmp_path):

@@ -89,11 +89,6 @@ class Scenario:
         """Later reads belong to another run: one that resumes the backup, or the next job."""
         append_event(self._record_path, "resumption")
 
-    def retire_all_voters(self, *arguments):
-        """Later reads have another run_id, and still no lower step."""
-        append_event(self._record_path, "voters_retired")
-        self.run_product("retire", self.urls, *arguments)
-
     def arm_failpoint(self, name, action):
         self.log_fault(f"failpoint {name}: {action}")
         (self._failpoint_directory / f"{name}.fired").unlink(missing_ok=True)

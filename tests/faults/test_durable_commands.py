@@ -108,7 +108,7 @@ def test_retired_voter_that_was_refused_reveals_its_successors_to_an_empty_store
     cluster.kill_hosts(*retired)
     cluster.start_hosts("machine-3", "machine-4")
     cluster.wait_for_status(state="paused")
-    cluster.retire_all_voters(*retired)
+    cluster.run_product("retire", cluster.urls, *retired)
     cluster.wait_for_all_machines()
     cluster.start_hosts(retired[0])
     assert cluster.processes.pop(retired[0]).wait_for_exit() == 2

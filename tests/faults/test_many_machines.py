@@ -168,7 +168,7 @@ def test_all_voters_are_lost_during_training_and_the_store_is_not(create_scenari
     cluster.start_hosts("coordinator-0")
     cluster.wait_for_status(state="paused", step=None)
     if remedy == "retire":
-        cluster.retire_all_voters(*voters)
+        cluster.run_product("retire", cluster.urls, *voters)
     else:
         cluster.start_hosts(*voters)
     cluster.finish()

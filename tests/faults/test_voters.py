@@ -85,7 +85,7 @@ def test_run_survives_the_loss_of_all_voters_and_of_the_store(start_cluster):
     cluster.wait_for_status(state="paused", step=None)
     refusal = cluster.run_product("retire", cluster.urls, *lost, expected_exit_code=2)
     assert b"--accept-unknown-saves" in refusal.stderr
-    cluster.retire_all_voters(*lost, "--accept-unknown-saves")
+    cluster.run_product("retire", cluster.urls, *lost, "--accept-unknown-saves")
     cluster.wait_for_step(saved_step + 1)
     cluster.finish()
 

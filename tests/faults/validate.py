@@ -46,20 +46,18 @@ def validate_record(events, reference, min_workers=1, allows_overflow=False):
     for run_events in split_into_runs(events):
         run_reads = [event for event in run_events if "response" in event and not is_backup(event)]
         violations += check_monotonic_head(run_reads)
+        violations += check_immutable_hashes(run_reads, ("run_id",))
         for audit in (event for event in run_events if event["kind"] == "audit"):
             violations += check_durable_saves(audit, list_published_reads(run_reads), reference)
-    for run_events in split_into_runs(events, ("resumption", "voters_retired")):
-        run_reads = [event for event in run_events if "response" in event and not is_backup(event)]
-        violations += check_immutable_hashes(run_reads, ("run_id",))
     for audit in (event for event in events if event["kind"] == "audit"):
         violations += check_bounded_disk(audit)
         violations += check_bounded_voters(audit)
     return violations
 
 
-def split_into_runs(events, edge_kinds=("resumption",)):
+def split_into_runs(events):
     """Yield the events of each run. A read that overlaps a resumption may belong to either."""
-    edges_s = [event["start_s"] for event in events if event["kind"] in edge_kinds]
+    edges_s = [event["start_s"] for event in events if event["kind"] == "resumption"]
     for start_s, stop_s in itertools.pairwise([-math.inf, *edges_s, math.inf]):
         yield [
             event

@@ -57,7 +57,7 @@ class Record(NamedTuple):
 
     head_step = property(lambda self: self.step)
     public_run_id = property(lambda self: self.run_id)
-    settings_hash, is_first = "", False
+    settings_hash, is_first, is_resumed, unconfirmed = "", False, False, ()
     epoch = property(lambda self: self.order[0])
     job_hashes = property(lambda self: [self.revisions[:i] for i in range(len(self.revisions) + 1)])
     entries = property(lambda self: _build_revised_ledger(self.revisions)[: self.step + 1])
@@ -443,7 +443,7 @@ def _find_head(heard, knowledge, retired):
         run_id=knowledge.record.run_id if knowledge.record else None,
         own_records=published,
         has_stored_record=knowledge.is_stored,
-        backup_record=knowledge.backup_record,
+        backup_records=[knowledge.backup_record] if knowledge.backup_record else [],
         # A leader finds these one by one, when it loads their ledgers.
         abandoned=[r for r in records if not all(_is_adoptable(r, item) for item in published)],
         retired_disk_ids=retired,

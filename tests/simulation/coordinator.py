@@ -5,9 +5,11 @@ import itertools
 from msgspec.structs import replace
 
 from exactring.cluster import protocol
+from exactring.cluster.consensus.run_evidence import RunEvidence
 from exactring.cluster.control import events
 from exactring.cluster.control.commands import Commands
 from exactring.cluster.control.leader import Leader
+from exactring.cluster.coordinator.retirement import RetirementTimer
 from exactring.cluster.run_blobs import collect_memory_blobs
 from exactring.errors import InputError
 from exactring.storage.commit_record import hash_content
@@ -19,7 +21,18 @@ LEASE_S = 1.0
 class Store:
     def __init__(self):
         self.holder, self.expires_at_s, self.record = None, 0.0, None
-        self.epoch, self.epoch_writer, self.commands = 0, None, Commands()
+        self.epoch, self.commands = 0, Commands()
+
+
+class Backup:
+    """What a leader reads of --backup besides chunks."""
+
+    def __init__(self):
+        self.records, self.history, self.is_down = [], None, False
+
+    def store_history(self, history):
+        self.records.append(history.record)
+        self.history = history
 
 
 class Coordinator(Process):
@@ -36,6 +49,9 @@ class Coordinator(Process):
         if world.earlier_runs:
             self._run = world.clock.random.choice([world.run, *world.earlier_runs])
             self._may_be_outdated = world.clock.random.random() < 0.7
+        self._evidence = RunEvidence(has_backup=world.backup is not None)
+        retire_after_s = self._run.options.retire_after_s
+        self._retirement_timer = RetirementTimer(retire_after_s) if retire_after_s else None
         self.blobs = collect_memory_blobs(self._run)
         self.call_later(0, self._tick)
 
@@ -100,6 +116,8 @@ class Coordinator(Process):
                         self._world.proposals.append(message.record)
                     if isinstance(message, protocol.StoreFilePart):
                         message = replace(message, content=self.read_part(message))
+                    if isinstance(message, protocol.ReplaceHistory):
+                        self._replace_history(self.connections[connection_id]._worker)
                     self._record_stop_generation(message)
                     self.connections[connection_id].send_to_worker(message)
                 case events.Close(connection_id) if connection_id in self.connections:
@@ -111,8 +129,8 @@ class Coordinator(Process):
                 case events.Record(history):
                     self._world.check_revision_files(history, self.blobs)
                     self.call_later(self.clock.draw_delay_s(), self._record, leader, history)
-                case events.RecordEpoch(epoch) if self._reads and leader._discovery.head:
-                    self.call_later(self.clock.draw_delay_s(), self._check_lease, leader, epoch)
+                case events.CheckLease():
+                    self.call_later(self.clock.draw_delay_s(), self._check_lease, leader)
                 case events.RecordEpoch(epoch):
                     self.call_later(self.clock.draw_delay_s(), self._record_epoch, leader, epoch)
                 case events.AnswerRead(request_id, is_confirmed):
@@ -123,6 +141,14 @@ class Coordinator(Process):
                     self._world.log(self.host, "resigned", reason)
                     self._end_term()
                     return
+
+    def _replace_history(self, worker):
+        def replace_disk():
+            if worker.is_alive and self._world.disks.get(worker.host) is worker.disk:
+                self._world.log(worker.host, "history_replaced", worker.disk.disk_id)
+                self._world.replace_disk(worker.host, keeps_chunks=True)
+
+        self.clock.call_later(0, replace_disk)
 
     def read_part(self, request):
         return self.blobs[request.file_hash]
@@ -161,14 +187,24 @@ class Coordinator(Process):
     def _record_epoch(self, leader, epoch):
         if self._holds_lease(leader):
             assert epoch > self._store.epoch
-            self._store.epoch, self._store.epoch_writer = epoch, self._leader_id
+            self._store.epoch = epoch
             self.handle(events.EpochRecorded())
 
-    def _check_lease(self, leader, epoch):
-        """An elected leader confirms a read with a fenced write, which must change nothing."""
+    def _check_lease(self, leader):
         if self._holds_lease(leader):
-            assert (epoch, self._leader_id) == (self._store.epoch, self._store.epoch_writer)
-            self.handle(events.EpochRecorded())
+            self.handle(events.LeaseChecked())
+
+    def _serve_backup_requests(self):
+        evidence, backup = self._evidence, self._world.backup
+        if backup is None or backup.is_down:
+            return
+        if evidence.voter_record and evidence.voter_record not in backup.records:
+            backup.records.append(evidence.voter_record)
+        if evidence.is_backup_unknown or (self.leader and self.leader.lacks_voters):
+            evidence.add_backup_records(backup.records, evidence.request_count)
+        if evidence.needs_backup_history:
+            evidence.backup_history, evidence.has_tried_backup_history = backup.history, True
+            evidence.lacks_backup_history = backup.history is None
 
     def _record(self, leader, history):
         if self._holds_lease(leader):
@@ -197,6 +233,8 @@ class Coordinator(Process):
             self._end_term()
         if self.leader is None and now_s >= store.expires_at_s:
             store.holder = self._leader_id = self._world.create_id("leader")
+            self._evidence.start_term()
+            self._serve_backup_requests()
             self._term = term = events.Term(
                 leader_id=self._leader_id,
                 stored_record=store.record,
@@ -207,13 +245,17 @@ class Coordinator(Process):
                 started_at_unix_s=now_s,
                 may_be_outdated=self._may_be_outdated,
                 commands=store.commands.remove_stops(self._earlier_stops),
-                backup_record=self._world.backup_record,
+                evidence=self._evidence,
                 earlier_stops=self._earlier_stops,
             )
             self.leader = Leader(self._run, term, now_s)
         if self.leader and store.holder == self._leader_id:
             store.expires_at_s = now_s + LEASE_S
+        self._serve_backup_requests()
         self.handle(events.Tick())
+        timer = self.leader and self._retirement_timer
+        if timer and (names := timer.list_overdue_machines(self.leader, now_s)):
+            self.handle(events.MachinesOverdue(names))
 
     def _end_term(self):
         for connection in self.connections.values():

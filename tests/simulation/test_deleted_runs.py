@@ -99,22 +99,21 @@ def test_new_run_begins_if_the_last_step_cannot_be_recomputed(monkeypatch, machi
 
 
 @pytest.mark.parametrize("machine_count", [3, 4, 5])
-def test_stale_copy_without_a_tombstone_resumes_only_after_retire(monkeypatch, machine_count):
+def test_stale_copy_without_a_tombstone_resumes_only_after_retire(machine_count):
     world, _, deleted = create_stale_copy(machine_count, evidence=None)
     restart_coordinator(world, is_store_lost=True)
-    run_ids = record_run_ids(monkeypatch, world, deleted)
     start_machines(world, names := sorted(world.workers))
     run_for(world, 20)
     assert read_saved_step(world) is None and world.published.record == deleted
     assert get_leader(world).get_status(False).missing_machines == tuple(names[1:])
     coordinator = world.coordinators["coordinator-0"]
     assert not coordinator.retire_machines(names[1:])
-    expect_new_run_id(world)
+    world.published, world._highest_read_step = None, -1  # the operator accepts the older step
     assert coordinator.retire_machines(names[1:], accepts_unknown_saves=True)
     run_until_step(world, 40)
     assert list_voters(world) == names  # their new disks are not retired
     finish_after_second_store_loss(world)
-    assert len(run_ids) == 1 and deleted.run_id not in run_ids
+    assert world.published.record.public_run_id == deleted.run_id
 
 
 @pytest.mark.parametrize("machine_count", [3, 4, 5])

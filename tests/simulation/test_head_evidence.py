@@ -16,6 +16,7 @@ from tests.support.simulation.correlated_faults import (
 )
 from tests.support.simulation.head_evidence import (
     STEP_COUNT,
+    back_up_head,
     copy_store,
     create_small_world,
     restore_store,
@@ -182,7 +183,7 @@ def test_store_that_is_older_than_a_voter_does_not_vouch_for_an_old_disk():
 def test_backup_reveals_a_later_step_than_the_machines_and_a_lost_store(has_old_machines):
     world = create_small_world(2)
     names, _ = roll_back_voter_change(world, world.add_machine)
-    world.backup_record = world.published.record
+    back_up_head(world)
     restart_coordinator(world, is_store_lost=True)
     check_leader_waits(world, names if has_old_machines else [world.add_machine() for _ in names])
 
@@ -194,7 +195,8 @@ def test_cluster_that_is_restored_whole_shows_no_step_before_that_of_the_backup(
     store = copy_store(world)
     run_until_step(world, 60)
     kill_machines(world, world.workers)
-    world.disks, world.backup_record, world.published = disks, world.published.record, None
+    back_up_head(world)
+    world.disks, world.published = disks, None
     restore_store(world, store)
     start_machines(world, world.workers)
     run_until_step(world, STEP_COUNT)  # World checks every read
@@ -275,64 +277,15 @@ def replace_voters(world, names, restarts_coordinator=False):
     retire_machines(world, names)
 
 
-def record_steps_by_run_id(monkeypatch, world):
-    """Check promise 3 for each run_id alone, and return the highest step of each."""
-    check_status, steps = world._check_status, {}
-
-    def check_run_status(host, _, status):
-        check_status(host, steps.get(status.run_id, -1), status)
-        if status.saved_step is not None:
-            steps[status.run_id] = status.saved_step
-
-    monkeypatch.setattr(world, "_check_status", check_run_status)
-    return steps
-
-
-@pytest.mark.parametrize("restarts_coordinator", [False, True])
-@pytest.mark.parametrize("is_store_lost", [False, True], ids=["old_store", "empty_store"])
-@pytest.mark.parametrize(("machine_count", "kept_count"), [(2, 0), (3, 0), (8, 0), (8, 1)])
-def test_retired_voters_without_a_witness_move_no_run_id_back(
-    monkeypatch, machine_count, kept_count, is_store_lost, restarts_coordinator
-):
-    world = create_small_world(machine_count)
-    steps = record_steps_by_run_id(monkeypatch, world)
-    run_until_step(world, 20)
-    names, store, first_id = list_voters(world), copy_store(world), world.published.record.run_id
-    replace_voters(world, names[kept_count:], restarts_coordinator)
-    run_until_step(world, 60)
-    run_for(world, 1)
-    assert max(steps.values()) >= 60
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no disk knows of the retirement")
+def test_step_does_not_move_back_when_all_retired_voters_return_to_an_empty_store():
+    world, retired_names, _ = retire_all_voters()
+    expected_step = read_saved_step(world)
     kill_machines(world, world.workers)
-    for name in names[:kept_count]:
-        world.disks[name] = Disk(world.create_id("disk"))
-    world.published = None  # the retired voters continue an earlier record
-    if is_store_lost:
-        restart_coordinator(world, is_store_lost=True)
-    else:
-        restore_store(world, store)
-    start_machines(world, names)
-    world.clock.run_until(world.clock.now_s + 300, lambda: world.final_status)
-    assert len(steps) == 2 and steps[first_id] == STEP_COUNT
-
-
-@pytest.mark.parametrize(("machine_count", "retired_count"), [(2, 1), (3, 2), (4, 3), (8, 6)])
-def test_retirement_with_a_witness_keeps_the_run_id(monkeypatch, machine_count, retired_count):
-    world = create_small_world(machine_count)
-    steps = record_steps_by_run_id(monkeypatch, world)
-    run_until_step(world, 20)
-    replace_voters(world, list_voters(world)[:retired_count])
-    run_until_step(world, STEP_COUNT)
-    assert list(steps) == [world.published.record.run_id]
-
-
-def test_each_retirement_of_all_voters_in_one_term_has_its_own_run_id(monkeypatch):
-    world = create_small_world(3)
-    steps = record_steps_by_run_id(monkeypatch, world)
-    for step in (20, 60):
-        run_until_step(world, step)
-        replace_voters(world, list_voters(world))
-    run_until_step(world, STEP_COUNT)
-    assert len(steps) == 3
+    restart_coordinator(world, is_store_lost=True)
+    start_machines(world, retired_names)
+    run_for(world, 20)
+    assert (step := read_saved_step(world)) is None or step >= expected_step
 
 
 @pytest.mark.parametrize("is_store_lost", [False, True], ids=["old_store", "empty_store"])

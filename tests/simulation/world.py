@@ -11,7 +11,7 @@ from exactring.cluster.settings import Origin, RunOptions, RunSettings
 from exactring.errors import OverflowRefusal
 from exactring.job.layout import Layout
 from tests.simulation.clock import Clock
-from tests.simulation.coordinator import Coordinator, Store
+from tests.simulation.coordinator import Backup, Coordinator, Store
 from tests.simulation.disk import Disk, hash_chunk
 from tests.simulation.ring import Ring
 from tests.simulation.supervisor import Supervisor
@@ -49,6 +49,8 @@ class Scenario(NamedTuple):
     spare_copies: int | None = None
     step_count: int = STEP_COUNT
     archive_interval: int = ARCHIVE_INTERVAL
+    retire_after_s: float | None = None
+    has_backup: bool = False  # a witness; it has no chunks
 
 
 @functools.cache
@@ -73,7 +75,7 @@ class World:
             self.is_exclusive, self.separate_stores = True, {"coordinator-1": Store()}
         self.earlier_runs, self.has_outdated_followers = [], False
         self.lineages = {}  # by the hash of the job file's excluded values
-        self.backup_record = None  # the newest one in the run's backup
+        self.backup = Backup() if scenario.has_backup else None
         self.last_stop_at_s = -math.inf  # when a leader last received a stop
         self.stop_generations = set()  # the numbers of those that were started during a stop
         self.meter = None  # a LeaderMeter
@@ -111,6 +113,7 @@ class World:
             spare_copies=scenario.spare_copies,
             failure_timeout_s=self.timeout_s,
             archive_interval=scenario.archive_interval,
+            retire_after_s=scenario.retire_after_s,
         )
         if not scenario.origin_step:
             return RunSettings(job=job, options=options)
@@ -208,6 +211,15 @@ class World:
         if 1 in (len({member.zone for member in members}) for members in (plan.members, staying)):
             self._one_zone_steps.add(step)
 
+    def replace_disk(self, name, keeps_chunks=False):
+        """Restart the machine with a new disk id and no history."""
+        for worker in self.workers[name]:
+            worker.kill()
+        chunks = self.disks[name].chunks if keeps_chunks else {}
+        self.disks[name] = Disk(self.create_id("disk"))
+        self.disks[name].chunks = chunks
+        self.clock.call_later(0.1, self.start_workers, name)
+
     def record_refusal(self, name, reason):
         self.refusals[name] = reason
 
@@ -222,7 +234,7 @@ class World:
         interval = self.scenario.archive_interval
         for archive_step in range(interval, step + 1, interval):
             assert archive_step in archive_steps or archive_step < self.scenario.origin_step
-        if self.published:
+        if self.published and not (history.record.unconfirmed or self.published.record.unconfirmed):
             earlier = self.published.record
             assert history.record.head_step >= earlier.head_step, f"the head went back to {step}"
             assert step >= earlier.step or self._are_all_lost(earlier.members, history.record), (

@@ -67,6 +67,7 @@ class Origin:
     # The manifests of its earlier archives by step. A resumed run copies them to its machines.
     archives: dict[int, bytes] = field(default_factory=dict)
     lost_archives: tuple[CheckpointId, ...] = ()  # damaged there, so the run recomputes them
+    run_id: str | None = None  # that readers see; None: a new one
 
 
 @dataclass(frozen=True)

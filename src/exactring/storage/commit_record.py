@@ -52,6 +52,15 @@ class LostHead(Struct, frozen=True):
     chain_hash: Hash
 
 
+class UnconfirmedVoters(Struct, frozen=True):
+    """Absent voters that a leader has skipped without proof that they know no later step."""
+
+    order: tuple[Natural, Natural]  # of the last known record that readers may have seen
+    members: Membership
+    required_count: Natural  # of the members whose answers are that proof
+    has_unknown_saves: bool  # retiring them needs --accept-unknown-saves
+
+
 class Failure(Struct, frozen=True):
     exit_code: int
     message: str
@@ -108,7 +117,8 @@ class RetainedRun(Struct, frozen=True, kw_only=True, omit_defaults=True):
     holders: Membership = ()  # the voters of that record, unless the run was exported
     is_finished: bool = False
     deletion: DeletedRun | None = None
-    needs_new_run_id: bool = False  # retired voters may continue it, or know later steps
+    published_step: Natural = 0  # the highest that is known to be published
+    unconfirmed: tuple[UnconfirmedVoters, ...] = ()
     # The rest is as in CommitRecord. An adopted run takes it from the listing record, and has
     # only the predecessors of which no write quorum is known to have stored the adoption.
     order: tuple[Natural, Natural] = (0, 0)
@@ -167,7 +177,8 @@ class CommitRecord(Struct, frozen=True, kw_only=True):
     spare_saves: tuple[CheckpointId, ...] = ()
     pinned_saves: tuple[CheckpointId, ...] = ()  # readers are copying them
     lost_head: LostHead | None = None  # readers get no head until step has reached it
-    resumed_run_id: str | None = None  # set on outdated disks, or when all voters are retired
+    unconfirmed: tuple[UnconfirmedVoters, ...] = ()  # readers get no head while there are any
+    resumed_run_id: str | None = None  # set when a run resumes on outdated disks
     exported_step: Natural | None = None  # if it equals step, a bundle has all of the ended run
     stopped_at_unix_s: float | None = None  # set by `stop`; a coordinator started later resumes
     failure: Failure | None = None  # an overflow, which every rerun would repeat

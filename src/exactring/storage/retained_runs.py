@@ -23,6 +23,8 @@ def describe_run(
         record_order=record.order,
         holders=() if record.exported_step == record.step else record.members,
         is_finished=is_finished,
+        published_step=published.head_step if published else 0,
+        unconfirmed=record.unconfirmed,
         order=record.order,
         members=record.members,
         predecessors=predecessors,
@@ -69,11 +71,17 @@ def merge_runs(
 
 
 def _merge_entries(entries: list[RetainedRun], deletion: DeletedRun | None) -> RetainedRun:
-    """Of two entries with one order, that without predecessors is known to be published."""
-    newest = max(entries, key=lambda run: (run.is_adopted, run.order, -len(run.predecessors)))
+    """Of two entries with one order, that without predecessors is known to be published.
+
+    Retired voters may have been adopted with their old head, so no order outranks a published step.
+    """
+    published_step = max(min(run.published_step, run.step) for run in entries)
+    current = (run for run in entries if run.step >= published_step)
+    newest = max(current, key=lambda run: (run.is_adopted, run.order, -len(run.predecessors)))
     deletions = filter(None, (deletion, *(run.deletion for run in entries)))
     return replace(
         newest,
+        published_step=published_step,
         is_finished=any(run.is_finished for run in entries),
         deletion=max((item for item in deletions if item.step >= newest.step), default=None),
     )

@@ -47,7 +47,7 @@ def test_the_run_continues_from_the_backup_after_all_machines_are_replaced(tmp_p
 
         start_machines(stack, url, tmp_path, "cd")
         after = wait_for_status(url, lambda status: status.saved_step is not None)
-        assert after.saved_step >= before.saved_step and after.run_id != before.run_id
+        assert after.saved_step >= before.saved_step and after.run_id == before.run_id
         assert wait_for_progress(url).run_id == after.run_id
         assert open_run(url).read_ledger().startswith(ledger)
         assert [item["machines"] for item in list_events(tmp_path / "run", "retired")] == [

@@ -10,12 +10,14 @@ import pytest
 from exactring.cluster.coordinator import store_probe
 from exactring.errors import ExactringError
 from tests.support.commands import (
+    kill_processes,
     run_command,
     start_coordinator,
     start_machine,
     wait_for_status,
     write_job_file,
 )
+from tests.support.ports import find_free_ports
 
 
 def test_a_probe_that_stays_blocked_does_not_prevent_later_attempts(tmp_path, monkeypatch):
@@ -44,8 +46,13 @@ def test_a_silent_store_fails_a_stop_within_two_minutes(tmp_path, monkeypatch):
             monkeypatch.setenv(name, "test")
         options = "--backup", "s3://loans/backup", "--failure-timeout", 2
         job = write_job_file(tmp_path / "job.toml")
-        _, url = start_coordinator(stack, job, tmp_path / "run", *options)
+        listen = "--listen", f"127.0.0.1:{find_free_ports(1)[0]}"
+        # No new run begins beside a backup that cannot be read.
+        first, url = start_coordinator(stack, job, tmp_path / "run", *listen, "--until-step", 5)
         for name in "ab":
             start_machine(stack, url, tmp_path / name, "--threads", 1)
+        wait_for_status(url, lambda status: status.saved_step == 5)
+        kill_processes([first])
+        start_coordinator(stack, job, tmp_path / "run", *listen, *options)
         wait_for_status(url, lambda status: status.saved_step == 12)
         assert "has not answered" in run_command("stop", url, "--timeout", 120, exit_code=5).stderr

@@ -1,6 +1,5 @@
 """One fixed coordinator command, repeated by a scheduler, takes a job to its signed bundle."""
 
-import itertools
 import shutil
 import threading
 import time
@@ -169,9 +168,7 @@ def test_the_job_reaches_its_bundle(reference, tmp_path, monkeypatch, inject_fau
         assert cluster.coordinator.wait(TIMEOUT_S) == 0
         assert not list_events(cluster.run_directory, "term_started")
     steps, lines = [status.saved_step for status in cluster.statuses], ledger.splitlines()
-    assert steps == sorted(steps)
-    run_ids = [key for key, _ in itertools.groupby(status.run_id for status in cluster.statuses)]
-    assert len(run_ids) == (2 if inject_fault is replace_all_machines_and_return_one else 1)
+    assert steps == sorted(steps) and len({status.run_id for status in cluster.statuses}) == 1
     assert all(status.chain_hash in lines[status.saved_step] for status in cluster.statuses)
 
 

@@ -1,5 +1,6 @@
 """Helpers that simulation/test_head_evidence.py shares with other tests."""
 
+from tests.simulation.coordinator import Backup
 from tests.support.simulation.correlated_faults import (
     create_world,
 )
@@ -15,9 +16,14 @@ def start_machines(world, names):
         world.start_workers(name)
 
 
-def create_small_world(machine_count):
-    worlds = (create_world(machine_count, STEP_COUNT, seed=seed) for seed in range(100))
+def create_small_world(machine_count, step_count=STEP_COUNT, **fields):
+    worlds = (create_world(machine_count, step_count, seed=seed, **fields) for seed in range(100))
     return next(world for world in worlds if len(world.disks) == machine_count)
+
+
+def back_up_head(world):
+    world.backup = world.backup or Backup()
+    world.backup.store_history(world.published)
 
 
 def copy_store(world):

@@ -29,9 +29,11 @@ def adopt_run(run: RetainedRun, evidence: head.Evidence) -> RetainedRun:
     if run.is_adopted or find_adoption_wait(run, evidence):
         return run
     memberships = _list_memberships(run, evidence)
-    if find_adoption_wait(run, dataclasses.replace(evidence, accepts_unknown_saves=False)):
-        run = replace(run, needs_new_run_id=True)
-    return replace(run, order=(0, 0), members=(), predecessors=memberships, zone_members=())
+    # Under their current disk ids, the holders are known even after the run is removed by hand.
+    [holders] = head.resolve_members([run.holders], run, evidence)
+    return replace(
+        run, order=(0, 0), members=(), predecessors=memberships, zone_members=(), holders=holders
+    )
 
 
 def find_adoption_wait(run: RetainedRun, evidence: head.Evidence) -> AdoptionWait | None:

@@ -10,7 +10,7 @@ from typing import Literal, NamedTuple
 
 from msgspec.structs import replace
 
-from exactring.cluster.consensus import quorum
+from exactring.cluster.consensus import quorum, skipped_voters
 from exactring.cluster.protocol import MachineState
 from exactring.storage.commit_record import (
     CommitRecord,
@@ -24,6 +24,7 @@ WaitReason = Literal[
     "quorum",  # too few voters have answered
     "unreliable_disks",  # voters that were a write quorum have answered with new or restored disks
     "no_copy",  # a record lists a run of this job, of which no reporting machine has a record
+    "unread_witness",  # --backup or --output may show a later step, and has not answered
 ]
 HeadSource = Literal["voters", "backup", "list", "deletion"]
 
@@ -41,16 +42,28 @@ class Evidence:
     run_id: str | None = None  # None: any run with settings_hash
     settings_hash: str = ""
     own_records: Sequence[CommitRecord] = ()  # published; of the store and the run directory
-    has_stored_record: bool = False  # one of them is the last publication, as far as is known
+    has_stored_record: bool = False  # the store itself has one of them, and is not a known copy
+    is_store_outdated: bool = False  # an earlier decision has found that
+    is_store_shared: bool = False  # every coordinator of the run is meant to use it
     recorded_epoch: int = 0  # the highest in the store
-    backup_record: CommitRecord | None = None
+    reported_publications: Sequence[CommitRecord] = ()  # also by machines that have disconnected
+    reported_proposals: Sequence[CommitRecord] = ()  # likewise
+    backup_records: Sequence[CommitRecord] = ()  # of any run of this job
+    has_unread_witness: bool = False  # --backup or --output has not answered in this term
     listed_run: RetainedRun | None = None  # the newest entry for this run in another run's record
     deletions: Sequence[tuple[str, DeletedRun]] = ()  # with the run ids
     abandoned: Collection[CommitRecord] = ()  # their ledgers contradict a published record
     retired_disk_ids: Collection[str] = ()
+    overdue_disk_ids: Collection[str] = ()  # they have been absent for --retire-after
     accepts_unknown_saves: bool = False
-    has_origin: bool = False  # the leader was given a bundle or backup to resume from
+    origin_step: int | None = None  # of the bundle or backup that the leader was given to resume
+    resumes_backup: bool = False  # that is the backup of backup_records
+    last_step: int | None = None  # of the job; no leader can have published a later one
     has_fixed_machines: bool = False  # as in `train`: no other machine can have joined
+
+    @property
+    def has_origin(self) -> bool:
+        return self.origin_step is not None
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -63,65 +76,131 @@ class Decision:
     published: Sequence[CommitRecord] = ()  # the head's ledger must continue each
     has_stored_record: bool = False
     source: HeadSource = "voters"  # of newest's step
-    needs_new_run_id: bool = False  # other machines may have shown or may show other steps
+    needs_new_run_id: bool = False  # a bundle or backup is resumed, and the last step is unknown
+    skipped_disk_ids: frozenset[str] = frozenset()  # absent; the next record needs none of them
+    retired_disk_ids: frozenset[str] = frozenset()  # overdue, or retired by another leader
+    unconfirmed: skipped_voters.Unconfirmed = ()  # for the next record
+    needs_voter_record: bool = False  # the backup must have the next record before any reader
     wait_reason: WaitReason | None = None
     missing_machines: tuple[str, ...] = ()
 
 
 def choose_head(evidence: Evidence) -> Decision:
-    states = [report.state for report in evidence.reports]
-    published = [*(state.published for state in states if state.published), *evidence.own_records]
-    published += _list_retiring_records(evidence)
-    stored = [s.record for s in states if s.record and _is_candidate(s.record, evidence)]
-    has_stored_record = evidence.has_stored_record and not _is_store_outdated(evidence)
+    published = _list_publications(evidence)
+    records = (report.state.record for report in evidence.reports)
+    stored = [record for record in records if record and _is_candidate(record, evidence)]
     listed = _build_listed_record(evidence, [*published, *stored])
     newest = quorum.choose_newest_record(filter(None, (*stored, listed)), published)
+    has_stored_record = evidence.has_stored_record and not _is_store_outdated(evidence, published)
     source: HeadSource = "voters"
-    if backup_record := _find_later_backup_record(evidence, newest):
-        newest, source, has_stored_record = backup_record, "backup", False
-        published.append(backup_record)
+    if later := _list_later_backup_records(evidence, newest):
+        run_id = later[0].run_id
+        published = [record for record in (*published, *later) if record.run_id == run_id]
+        earlier = [newest] if newest and newest.run_id == run_id else []
+        newest = quorum.choose_newest_record(earlier, published)
+        source, has_stored_record = "backup" if newest in later else source, False
     if newest is None:
         return _decide_without_record(evidence)
     if evidence.listed_run and newest is listed:
         source, record_order = "list", evidence.listed_run.record_order
-        later = (record.members for record in published if record.order > record_order)
-        memberships = newest.members, *newest.predecessors, *later
+        later_members = (record.members for record in published if record.order > record_order)
+        memberships = newest.members, *newest.predecessors, *later_members
     else:
         is_replaced = listed and not listed.predecessors and listed.order < newest.order
         known = [*published, listed] if listed and is_replaced else published
         # Copies of one record differ only in the names that a migration has given their voters.
         copies = (record.members for record in published if record.order == newest.order)
         memberships = tuple(dict.fromkeys((*quorum.list_live_memberships(newest, known), *copies)))
-    deletion = dict(evidence.deletions).get(newest.public_run_id)
-    memberships = resolve_members(memberships, newest, evidence)
-    wait_reason, names = find_missing_voters(newest, memberships, evidence, has_stored_record)
-    is_unstarted = newest.is_first and not published
+    backup_records = [r for r in evidence.backup_records if r.run_id == newest.run_id]
+    forks = _list_retirements(newest, (*published, *backup_records))
+    proposals = (record for record in evidence.reported_proposals if record.order > newest.order)
+    memberships += tuple(r.members for r in (*forks, *_list_retirements(newest, proposals)))
+    candidate, deletion = newest, dict(evidence.deletions).get(newest.public_run_id)
     is_deleted = deletion is not None and deletion.step >= newest.head_step
-    has_lost_voters = wait_reason == "unreliable_disks" and len(names) > 1
-    needs_new_run_id = has_lost_voters and evidence.has_origin and not is_deleted
-    if wait_reason == "unreliable_disks" and (is_unstarted or is_deleted or needs_new_run_id):
-        wait_reason, names = None, ()
-    if source == "list" and evidence.listed_run and evidence.listed_run.needs_new_run_id:
-        needs_new_run_id = True
-    if evidence.accepts_unknown_saves and not (is_unstarted or is_deleted or needs_new_run_id):
-        strict = dataclasses.replace(evidence, accepts_unknown_saves=False)
-        reason, _ = find_missing_voters(newest, memberships, strict, has_stored_record)
-        needs_new_run_id = reason is not None
-    candidate = newest
     if deletion and deletion.step > newest.head_step:
         job_hashes = tuple(dict.fromkeys((*newest.job_hashes, deletion.job_hash)))
         newest = _replace_head(newest, deletion, deletion.finished_job_hashes or job_hashes)
-    return Decision(
+    confirmed = [*published, *backup_records]
+    decision = Decision(
         newest=newest,
         candidate=candidate,
-        needs_new_run_id=needs_new_run_id,
-        memberships=memberships,
+        memberships=resolve_members(memberships, newest, evidence),
         published=published,
         has_stored_record=has_stored_record,
         source="deletion" if is_deleted else source,
-        wait_reason=wait_reason,
-        missing_machines=names,
+        retired_disk_ids=frozenset(key for record in forks for key in record.retired_disk_ids),
+        unconfirmed=skipped_voters.follow_later_records(newest, (*confirmed, *stored), confirmed),
     )
+    return _check_voters(decision, newest, evidence)
+
+
+def _check_voters(decision: Decision, newest: CommitRecord, evidence: Evidence) -> Decision:
+    """Return decision with whom the leader awaits, or with the voters that it does without."""
+    memberships, has_stored_record = decision.memberships, decision.has_stored_record
+    wait_reason, names = find_missing_voters(newest, memberships, evidence, has_stored_record)
+    # No reader has seen a step of an unstarted run, and none past the end of a deleted one.
+    is_settled = (newest.is_first and not decision.published) or decision.source == "deletion"
+    has_lost_voters = wait_reason == "unreliable_disks" and len(names) > 1
+    needs_new_run_id = has_lost_voters and evidence.has_origin and decision.source != "deletion"
+    if wait_reason == "unreliable_disks" and (is_settled or needs_new_run_id):
+        wait_reason, names = None, ()
+    present = {report.machine.disk_id for report in evidence.reports}
+    overdue = frozenset(evidence.overdue_disk_ids if wait_reason else ()) - present
+    retired = _list_retired(newest, memberships, evidence, has_stored_record)
+    if overdue and retired.issuperset(evidence.retired_disk_ids):
+        lenient = dataclasses.replace(
+            evidence,
+            retired_disk_ids=overdue.union(evidence.retired_disk_ids),
+            accepts_unknown_saves=evidence.accepts_unknown_saves or evidence.has_stored_record,
+        )
+        wait_reason, names = find_missing_voters(newest, memberships, lenient, has_stored_record)
+    if wait_reason:
+        return dataclasses.replace(decision, wait_reason=wait_reason, missing_machines=names)
+
+    voter_ids = {member.disk_id for members in memberships for member in members}
+    incomplete = [m for m in memberships if not _has_quorum(m, present, retired, has_stored_record)]
+    skipped = frozenset(m.disk_id for members in incomplete for m in members) - present - retired
+    step = max(newest.head_step, evidence.origin_step or 0)
+    is_final = evidence.last_step is not None and step >= evidence.last_step
+    needs_proof = not (is_settled or is_final or evidence.has_fixed_machines)
+    needs_witness = needs_proof and bool(not has_stored_record or skipped or retired & voter_ids)
+    if needs_witness and evidence.has_unread_witness:
+        return dataclasses.replace(decision, wait_reason="unread_witness")
+    added: skipped_voters.Unconfirmed = ()
+    if needs_proof and not (needs_new_run_id or evidence.accepts_unknown_saves):
+        for members in incomplete:
+            added += skipped_voters.find_unconfirmed_voters(
+                members,
+                present,
+                retired,
+                order=skipped_voters.get_confirmed_order(newest),
+                has_stored_record=has_stored_record,
+                is_store_shared=evidence.is_store_shared,
+                has_backup_record=any(r.run_id == newest.run_id for r in evidence.backup_records),
+            )
+    # The operator has retired them on evidence that is no longer current, so it is no proof.
+    retiring = (
+        m for group in added for m in group.members if m.disk_id in evidence.retired_disk_ids
+    )
+    if names := tuple(sorted({member.name for member in retiring})):
+        return dataclasses.replace(decision, wait_reason="unreliable_disks", missing_machines=names)
+    return dataclasses.replace(
+        decision,
+        needs_new_run_id=needs_new_run_id,
+        skipped_disk_ids=skipped,
+        retired_disk_ids=decision.retired_disk_ids.union(() if added else overdue),
+        unconfirmed=() if is_final else (*decision.unconfirmed, *added),
+        needs_voter_record=needs_witness,
+    )
+
+
+def _has_quorum(
+    membership: Membership, present: set[str], retired: set[str], has_stored_record: bool
+) -> bool:
+    """Return whether the disk ids in present are all that a new leader needs of membership."""
+    disk_ids = {member.disk_id for member in membership} - retired
+    required_count = quorum.count_read_quorum(len(disk_ids)) if has_stored_record else len(disk_ids)
+    return len(disk_ids & present) >= min(required_count, len(disk_ids))
 
 
 def resolve_members(
@@ -144,11 +223,11 @@ def find_missing_voters(
     has_stored_record: bool,
 ) -> tuple[WaitReason | None, tuple[str, ...]]:
     """Return why a successor of newest may have been published, and the names of who would know."""
-    reports, retired = evidence.reports, set(newest.retired_disk_ids)
+    reports, retired = (
+        evidence.reports,
+        _list_retired(newest, memberships, evidence, has_stored_record),
+    )
     is_trusted = has_stored_record or evidence.accepts_unknown_saves
-    # A membership that was found after the retirement may have lost its read quorum to it.
-    if is_trusted or not quorum.breaks_read_quorum(memberships, retired, evidence.retired_disk_ids):
-        retired.update(evidence.retired_disk_ids)
     heard = [report.machine for report in reports]
     restored = {report.machine.disk_id for report in reports if report.state.is_restored}
     names: set[str] = set()
@@ -167,6 +246,19 @@ def find_missing_voters(
     return "unreliable_disks" if names else None, tuple(sorted(names))
 
 
+def _list_retired(
+    newest: CommitRecord | RetainedRun,
+    memberships: tuple[Membership, ...],
+    evidence: Evidence,
+    has_stored_record: bool,
+) -> set[str]:
+    """A membership that was found after the retirement may have lost its read quorum to it."""
+    recorded, added = newest.retired_disk_ids, evidence.retired_disk_ids
+    is_trusted = has_stored_record or evidence.accepts_unknown_saves
+    is_valid = is_trusted or not quorum.breaks_read_quorum(memberships, recorded, added)
+    return {*recorded, *(added if is_valid else ())}
+
+
 def _is_candidate(record: CommitRecord, evidence: Evidence) -> bool:
     if record in evidence.abandoned:
         return False
@@ -175,35 +267,80 @@ def _is_candidate(record: CommitRecord, evidence: Evidence) -> bool:
     return record.run_id == evidence.run_id
 
 
-def _list_retiring_records(evidence: Evidence) -> list[CommitRecord]:
-    """Return the publications that retired machines were sent when they were refused."""
-    records = (report.state.retiring_record for report in evidence.reports)
+def _list_publications(evidence: Evidence) -> list[CommitRecord]:
+    """Of equal records, that of a connected machine comes first."""
+    records = [report.state.published for report in evidence.reports]
+    records += (*evidence.own_records, *_list_remote_publications(evidence))
+    distinct = filter(None, dict.fromkeys(records))
+    return [r for r in distinct if not (r.unconfirmed and r in evidence.abandoned)]
+
+
+def _list_remote_publications(evidence: Evidence) -> list[CommitRecord]:
+    """Return those of earlier reports, and those that retired machines got with their refusal."""
+    retiring = (report.state.retiring_record for report in evidence.reports)
+    records = *retiring, *evidence.reported_publications
     return [record for record in records if record and _is_candidate(record, evidence)]
 
 
-def _is_store_outdated(evidence: Evidence) -> bool:
+def _list_retirements(newest: CommitRecord, records: Iterable[CommitRecord]) -> list[CommitRecord]:
+    """Return the last of records that has retired a voter of newest, which is so no successor."""
+    disk_ids = {member.disk_id for member in newest.members}
+    forks = (
+        record
+        for record in records
+        if record.run_id == newest.run_id and not disk_ids.isdisjoint(record.retired_disk_ids)
+    )
+    return sorted(forks, key=lambda record: record.order)[-1:]
+
+
+def _is_store_outdated(evidence: Evidence, published: list[CommitRecord]) -> bool:
     """Such a store reveals an old disk no more than an empty one does."""
-    order = max((record.order for record in evidence.own_records), default=(0, 0))
-    epoch = max(evidence.recorded_epoch, order[0])
+    if (own := max(evidence.own_records, key=lambda record: record.order, default=None)) is None:
+        return True
+    epoch = max(evidence.recorded_epoch, own.epoch)
     if evidence.listed_run and evidence.listed_run.record_order[0] > epoch:
         return True
-    if any(record.order > order for record in _list_retiring_records(evidence)):
-        return True
-    return any(
-        state.published and (state.published.order > order or state.promised_epoch > epoch)
-        for state in (report.state for report in evidence.reports)
+    states = [report.state for report in evidence.reports if report.state.published]
+    records = [record for record in published if record != own]
+    # Leaders that share no voter, as after a skip or a retirement, have unrelated epochs.
+    confirmed_order = skipped_voters.get_confirmed_order(own)
+    has_later_record = any(
+        record.order > (own.order if record.unconfirmed else confirmed_order)
+        or record.head_step > own.head_step
+        or (record.unconfirmed and record.order == own.order and record != own)
+        for record in (*records, *evidence.backup_records)
+        if record.run_id == own.run_id
     )
+    has_later_promise = any(state.promised_epoch > epoch for state in states)
+    return evidence.is_store_outdated or has_later_record or has_later_promise
 
 
-def _find_later_backup_record(
+def _list_later_backup_records(
     evidence: Evidence, newest: CommitRecord | None
-) -> CommitRecord | None:
-    """Return the backup's record if neither the store nor a machine has reached its step."""
-    if (record := evidence.backup_record) is None:
-        return None
-    if newest is None:
-        return None if evidence.has_origin or evidence.accepts_unknown_saves else record
-    return record if record.run_id == newest.run_id and record.step > newest.head_step else None
+) -> list[CommitRecord]:
+    """Return the backup's records of one run, if they are past the store and the machines."""
+    records = [record for record in evidence.backup_records if _is_past_origin(record, evidence)]
+    last = max(records, key=lambda record: (record.head_step, record.order), default=None)
+    # A run that has begun from a backup is ahead of that backup's manifests, but not of its voters.
+    is_free = newest is None or not (evidence.own_records or newest.is_resumed)
+    is_later = last and (newest is None or last.head_step > newest.head_step)
+    if last and is_later and is_free and (newest is None or newest.run_id != last.run_id):
+        return [record for record in records if record.run_id == last.run_id]
+    return [
+        record
+        for record in evidence.backup_records
+        if newest and record.run_id == newest.run_id
+        if record.order > newest.order or record.head_step > newest.head_step
+    ]
+
+
+def _is_past_origin(record: CommitRecord, evidence: Evidence) -> bool:
+    """Return whether readers of record's run may have seen a step past the leader's origin."""
+    if (step := evidence.origin_step) is None:
+        return True
+    if evidence.resumes_backup or step == evidence.last_step:
+        return False
+    return record.head_step > step or record.resumed_step == step
 
 
 def _build_listed_record(evidence: Evidence, records: list[CommitRecord]) -> CommitRecord | None:
@@ -226,6 +363,7 @@ def _build_listed_record(evidence: Evidence, records: list[CommitRecord]) -> Com
         predecessors=run.predecessors,
         zone_members=run.zone_members,
         absent=(),
+        unconfirmed=run.unconfirmed,
         retired_disk_ids=tuple(sorted({*record.retired_disk_ids, *run.retired_disk_ids})),
     )
     return None if record in evidence.abandoned else record
@@ -241,15 +379,24 @@ def _replace_head(
 
 
 def _decide_without_record(evidence: Evidence) -> Decision:
-    """A new run may begin, unless an absent machine may have a copy of a listed one."""
+    """A new run may begin, unless an absent machine or an unread witness may know of one."""
     run = evidence.listed_run
-    if run is None or run.deletion or evidence.has_origin or evidence.accepts_unknown_saves:
-        return Decision(newest=None)
-    memberships = resolve_members((run.members, run.holders), run, evidence)
-    heard = [report.machine for report in evidence.reports]
-    missing = (quorum.find_missing_readers(members, heard, (), False) for members in memberships)
-    if not (names := tuple(sorted({name for names in missing for name in names}))):
-        return Decision(newest=None)
-    return Decision(
-        newest=None, memberships=memberships, wait_reason="no_copy", missing_machines=names
-    )
+    if run and not (run.deletion or evidence.has_origin or evidence.accepts_unknown_saves):
+        memberships = resolve_members((run.members, run.holders), run, evidence)
+        heard = [report.machine for report in evidence.reports]
+        names = {
+            name for m in memberships for name in quorum.find_missing_readers(m, heard, (), False)
+        }
+        # A holder whose disk was released has handed its copy to machines that no record names.
+        [holders] = resolve_members([run.holders], run, evidence)
+        names.update(holder.name for holder in quorum.list_absent_disks(holders, heard))
+        if names:
+            return Decision(
+                newest=None,
+                memberships=memberships,
+                wait_reason="no_copy",
+                missing_machines=tuple(sorted(names)),
+            )
+    is_final = evidence.has_origin and evidence.origin_step == evidence.last_step
+    is_unknown = evidence.has_unread_witness and not (evidence.resumes_backup or is_final)
+    return Decision(newest=None, wait_reason="unread_witness" if is_unknown else None)

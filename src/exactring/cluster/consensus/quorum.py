@@ -116,29 +116,15 @@ def breaks_read_quorum(
     )
 
 
-def lacks_witnesses(memberships: Iterable[Membership], retired_disk_ids: Collection[str]) -> bool:
-    """Return whether one of memberships keeps too few members to reveal the next record.
-
-    Its retired members would continue without that record under a leader with an empty store.
-    From five members on, one remaining disk may also be rolled back.
-    """
-    return any(
-        len(_exclude_retired(membership, retired_disk_ids))
-        < (2 if len(membership) >= ROLLBACK_TOLERANT_MEMBER_COUNT else 1)
-        for membership in memberships
-        if membership
-    )
-
-
 def find_missing_writers(
     membership: Membership, stored_on: Collection[MachineId], retired_disk_ids: Collection[str]
 ) -> list[str]:
     """Return the members that a record still waits for; none if stored_on is a write quorum.
 
-    A machine with a new disk counts, because storing a record means storing the whole history.
+    A machine with a new disk does not count: it lacks the voter's promise to a later leader.
     """
     members = _exclude_retired(membership, retired_disk_ids)
-    absent = _list_absent(members, stored_on)
+    absent = [member.name for member in list_absent_disks(members, stored_on)]
     return absent if len(members) - len(absent) < count_write_quorum(len(members)) else []
 
 
@@ -205,6 +191,24 @@ def count_required_members(
         m for members in live_memberships for m in _exclude_retired(members, retired_disk_ids)
     }
     return 1 if len(machines) == 1 else 2
+
+
+def list_absent_disks(
+    members: Iterable[MachineId], present: Iterable[MachineId]
+) -> list[MachineId]:
+    disk_ids = {machine.disk_id for machine in present}
+    return [member for member in members if member.disk_id not in disk_ids]
+
+
+def is_blocked_by_replacements(
+    membership: Membership, present: Collection[MachineId], retired_disk_ids: Collection[str]
+) -> bool:
+    """Return whether present is a write quorum of membership by name, but not by disk id."""
+    members = _exclude_retired(membership, retired_disk_ids)
+    has_names = len(members) - len(_list_absent(members, present)) >= count_write_quorum(
+        len(members)
+    )
+    return has_names and bool(find_missing_writers(membership, present, retired_disk_ids))
 
 
 def _exclude_retired(membership: Membership, disk_ids: Collection[str]) -> list[MachineId]:

@@ -25,6 +25,8 @@ class Context:
     archives_origin: bool = True  # False if run.origin is only a later backup of this same run
     epoch: int = 0  # 0 until the leader has chosen one
     retired_disk_ids: set[str] = field(default_factory=set)
+    skipped_disk_ids: set[str] = field(default_factory=set)  # absent; until the next publication
+    has_head: bool = False  # until then, a retired machine may be a witness or have the ledger
     leaving_machines: frozenset[str] = frozenset()  # by name; they get no chunk, copy or vote
     low_space_machines: tuple[str, ...] = ()  # by name, while they prevent a spare save
     # By name: when a stable machine last had no room for a chunk that no other one had.
@@ -43,6 +45,17 @@ class Context:
     @property
     def timeout_s(self) -> float:
         return self.run.options.failure_timeout_s
+
+    @property
+    def excluded_disk_ids(self) -> set[str]:
+        """The disk ids that no write quorum needs."""
+        return self.retired_disk_ids | self.skipped_disk_ids
+
+    @property
+    def last_step(self) -> int:
+        """The step past which no leader of this run publishes."""
+        run = self.run
+        return len(run.expected_ledger) - 1 if run.replay_id else run.job.steps
 
     @property
     def now_unix_s(self) -> float:

@@ -6,6 +6,7 @@ term ends, and performs the actions in the order given.
 
 from dataclasses import dataclass, field
 
+from exactring.cluster.consensus.run_evidence import RunEvidence
 from exactring.cluster.control.commands import Commands
 from exactring.cluster.protocol import CoordinatorMessage, StoreFilePart, WorkerMessage
 from exactring.storage.commit_record import CommitRecord, History
@@ -30,7 +31,7 @@ class Term:
     converted_record: CommitRecord | None = None
     commands: Commands = field(default_factory=Commands)  # that earlier terms have confirmed
     is_store_restored: bool = False  # the store is in a copy of the coordinator's directory
-    backup_record: CommitRecord | None = None  # the newest one of this job in --backup
+    evidence: RunEvidence = field(default_factory=RunEvidence)  # shared by the terms of a process
     earlier_stops: tuple[float, ...] = ()  # the store had them before this process started
 
 
@@ -61,6 +62,13 @@ class EpochRecorded:
 
 
 @dataclass(frozen=True)
+class LeaseChecked:
+    """The last CheckLease action has ended. If the lease is lost, the server ends the term."""
+
+    is_held: bool = True  # False if the store did not answer
+
+
+@dataclass(frozen=True)
 class BlobsLoaded:
     """The last LoadBlobs action has succeeded. If it fails, the server ends the term."""
 
@@ -87,6 +95,13 @@ class RetireRequested:
 
 
 @dataclass(frozen=True)
+class MachinesOverdue:
+    """These of Leader.list_blocking_machines have blocked the job for --retire-after."""
+
+    machine_names: tuple[str, ...]
+
+
+@dataclass(frozen=True)
 class ExportReported:
     """A bundle of the run has been written, with the checkpoints of these steps."""
 
@@ -102,10 +117,12 @@ Event = (
     | Tick
     | Recorded
     | EpochRecorded
+    | LeaseChecked
     | BlobsLoaded
     | ReadRequested
     | StopRequested
     | RetireRequested
+    | MachinesOverdue
     | ExportReported
 )
 
@@ -158,6 +175,11 @@ class RecordEpoch:
 
 
 @dataclass(frozen=True)
+class CheckLease:
+    """Read from the store that this term still holds the lease. Answer with LeaseChecked."""
+
+
+@dataclass(frozen=True)
 class AnswerRead:
     """Answer now from Leader.get_status(is_confirmed) and, if confirmed, Leader.published."""
 
@@ -180,4 +202,15 @@ class Resign:
     reason: str
 
 
-Action = Send | Close | Record | LoadBlobs | StoreBlob | RecordEpoch | AnswerRead | Log | Resign
+Action = (
+    Send
+    | Close
+    | Record
+    | LoadBlobs
+    | StoreBlob
+    | RecordEpoch
+    | CheckLease
+    | AnswerRead
+    | Log
+    | Resign
+)

@@ -10,6 +10,7 @@ from weakref import WeakSet
 
 from exactring.cluster import protocol
 from exactring.cluster.control import events, reporting
+from exactring.cluster.control.commit.absent_voters import AbsentVoters
 from exactring.cluster.control.commit.blob_transfer import BlobLoader
 from exactring.cluster.control.commit.discovery import Head, has_longer_ledger
 from exactring.cluster.control.commit.history_copies import HistoryCopies
@@ -22,7 +23,11 @@ from exactring.cluster.control.copies.external_checkpoints import ExternalCheckp
 from exactring.cluster.control.copies.repair import Repair
 from exactring.cluster.control.events import Action, Event, Term
 from exactring.cluster.control.health.findings import Finding
-from exactring.cluster.control.isolation import list_blocking_machines, needs_absent_machines
+from exactring.cluster.control.isolation import (
+    list_blocking_machines,
+    list_missing_disks,
+    needs_absent_machines,
+)
 from exactring.cluster.control.membership.handover import Handover
 from exactring.cluster.control.membership.recovery import Recovery
 from exactring.cluster.control.memory_checks import check_entry
@@ -51,7 +56,7 @@ MAX_EAGER_WORKER_COUNT = 32
 PASS_INTERVAL_PER_WORKER_S = 0.00025
 _LONGER_LEDGER_REASON = "its ledger is ahead of the one being recomputed"
 _HEARTBEAT_MESSAGES = protocol.Heartbeat, protocol.Pong, protocol.Stalled
-_PASS_EVENTS = events.Tick, events.StopRequested, events.RetireRequested
+_PASS_EVENTS = events.Tick, events.StopRequested, events.RetireRequested, events.MachinesOverdue
 
 
 class Leader:
@@ -61,6 +66,7 @@ class Leader:
         self._state = TermState(context, self._roster)
         self._discovery = self._state.discovery
         self._reads = ReadConfirmer(context, self._roster)
+        self._absent_voters = AbsentVoters(self._state)
         self._repair = Repair(context, self._roster)
         self._handover = Handover(self._state)
         self._history_copies = HistoryCopies(context, self._roster)
@@ -91,8 +97,20 @@ class Leader:
         return self._discovery.newest
 
     @property
+    def published_order(self) -> tuple[int, int]:
+        """The order of the last known publication of any term; (0, 0) if there is none."""
+        records = self._context.published_record, *self._discovery.decision.published
+        return max((record.order for record in records if record), default=(0, 0))
+
+    @property
     def publisher(self) -> Publisher | None:
         return self._state.publisher
+
+    @property
+    def lacks_voters(self) -> bool:
+        """It has no head or no quorum, so the backup may have news of another leader."""
+        publisher = self._state.publisher
+        return bool(publisher.missing_machines) if publisher else self._context.failure is None
 
     @property
     def external_checkpoints(self) -> ExternalCheckpoints:
@@ -153,7 +171,9 @@ class Leader:
     def find_retirement_problem(self, names: tuple[str, ...]) -> str | None:
         """Return why retiring names needs accepts_unknown_saves, or None if it does not."""
         retired = self._context.retired_disk_ids | self._find_disk_ids(names, False)
-        if not self._discovery.breaks_read_quorum(retired):
+        groups = (group for group in self._state.unconfirmed if group.has_unknown_saves)
+        is_unconfirmed = any(m.disk_id in retired for group in groups for m in group.members)
+        if not (is_unconfirmed or self._discovery.breaks_read_quorum(retired)):
             return None
         return (
             "the control store is empty or may be old, and too few voters would remain to know the "
@@ -166,6 +186,11 @@ class Leader:
         known, name_set = self._state.list_retirable_machines(), set(names)
         voters = {voter for members in self._discovery.memberships for voter in members}
         replacements = self._find_connected(self._discovery.missing_machines) - voters
+        skipped = {member for group in self._state.unconfirmed for member in group.members}
+        replacements |= self._find_connected(member.name for member in skipped) - skipped
+        if publisher := self._state.publisher:
+            voters = {voter for members in publisher.list_memberships() for voter in members}
+            replacements |= self._find_connected(publisher.missing_machines) - voters
         if accepts_unknown_saves:
             for wait in self._discovery.catalog.adoption_waits.values():
                 replacements |= self._find_connected(wait.machine_names)
@@ -219,7 +244,8 @@ class Leader:
                 self._blob_loader.finish_loading(event)
             case events.EpochRecorded():
                 self._discovery.finish_recording_epoch()
-                self._reads.finish_store_check()
+            case events.LeaseChecked(is_held):
+                self._reads.finish_store_check(is_held)
             case events.ReadRequested(request_id):
                 self._request_read(request_id)
             case events.StopRequested(None):
@@ -235,6 +261,9 @@ class Leader:
             case events.RetireRequested(machine_names, accepts_unknown_saves):
                 self._discovery.accepts_unknown_saves |= accepts_unknown_saves
                 self._retire_machines(machine_names, accepts_unknown_saves)
+            case events.MachinesOverdue(machine_names):
+                disks = (m for m in list_missing_disks(state) if m.name in machine_names)
+                self._discovery.overdue_disk_ids.update(machine.disk_id for machine in disks)
 
     def _receive_message(self, worker: Worker, message: protocol.WorkerMessage) -> None:
         worker.heard_at_s = self._context.now_s
@@ -292,7 +321,9 @@ class Leader:
         latest = self._state.publisher.latest
         entries = latest.entries if latest else []
         is_ahead = latest and has_longer_ledger(state, latest.record)
-        if is_ahead and state.published.step >= len(self._context.run.expected_ledger):
+        if self._discovery.has_abandoned(state.published):
+            self._roster.refuse(machine, "the ledger in the data directory differs from the run's")
+        elif is_ahead and state.published.step >= len(self._context.run.expected_ledger):
             self._roster.report_finding(Finding(machine.id, "unusable", _LONGER_LEDGER_REASON))
         elif state.published.step >= len(entries):
             # Only faults beyond the fault model lead here. The next term adopts that record.
@@ -316,19 +347,17 @@ class Leader:
 
     def _retire_machines(self, names: tuple[str, ...], accepts_unknown_saves: bool) -> None:
         context = self._context
-        context.retired_disk_ids |= self._find_disk_ids(names, accepts_unknown_saves)
+        self._absent_voters.retire_disks(self._find_disk_ids(names, accepts_unknown_saves))
         context.log("retired", machines=list(names))
         self._connected_at_s = context.now_s
         for name in sorted(self._roster.machines.keys() & names):
             if (machine := self._roster.machines[name]).id.disk_id in context.retired_disk_ids:
                 self._roster.refuse(machine, f"machine {name} was retired")
         self._discovery.catalog.repeat_adoptions(accepts_unknown_saves)
-        if self._state.publisher:
-            self._state.publisher.update_record()
 
     def _finish_recording(self, publisher: Publisher) -> None:
         publisher.finish_recording()
-        self._statuses = {}
+        self._statuses, self._context.skipped_disk_ids = {}, set()
         self._discovery.is_run_tentative = False
         record = publisher.published.record if publisher.published else None
         self._context.published_record = record
@@ -345,7 +374,7 @@ class Leader:
             self._history_repair.advance_repair(state.publisher.latest)
         if state.publisher and state.recovery:
             self._advance_training(state.publisher, state.recovery)
-            self._reads.may_check_store = self._handover.keeps_absent_voters
+            self._reads.relies_on_lease = self._handover.keeps_absent_voters
             self._reads.answer_reads(state.publisher.list_memberships())
             if self._reads.has_failed:
                 self._reads.has_failed = False
@@ -411,6 +440,7 @@ class Leader:
             is_earlier = stopped_at_unix_s < context.term.process_started_at_unix_s
             if not (is_earlier or stopped_at_unix_s in context.term.earlier_stops):
                 self._state.stopped_at_unix_s = stopped_at_unix_s
+        self._absent_voters.apply_decision(publisher)
         for machine in list(self._roster.machines.values()):
             if machine.id.disk_id in context.retired_disk_ids:
                 self._roster.refuse(machine, f"machine {machine.id.name} was retired")
@@ -438,6 +468,7 @@ class Leader:
             recovery.advance_recovery()
         if latest and latest.record.blames != (blames := self._roster.policy.export_blames()):
             publisher.update_record(blames=blames)
+        self._absent_voters.advance_voters(publisher)
         publisher.advance_publication()
         if publisher.missing_machines:
             self._roster.lift_optional_quarantines()
@@ -512,7 +543,7 @@ def _record_export(publisher: Publisher, event: events.ExportReported) -> None:
 def _concerns_reads(event: Event) -> bool:
     if isinstance(event, events.Received):
         return isinstance(event.message, protocol.EpochConfirmation)
-    return isinstance(event, events.ReadRequested)
+    return isinstance(event, events.ReadRequested | events.LeaseChecked)
 
 
 def _is_heartbeat(event: Event) -> bool:

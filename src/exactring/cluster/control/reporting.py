@@ -3,14 +3,17 @@
 from collections import deque
 from itertools import pairwise
 
-from exactring.cluster.control.commit.discovery import describe_missing_quorum
+from exactring.cluster.control.commit.discovery import (
+    describe_missing_quorum,
+    describe_unread_witness,
+)
 from exactring.cluster.control.copies.placement import MIN_HOLDER_COUNT
 from exactring.cluster.control.health.disk_stalls import DISK_STALL_REASON
 from exactring.cluster.control.health.health_monitor import STOP_TIMEOUT_FACTOR
 from exactring.cluster.control.health.stalls import format_names
 from exactring.cluster.control.membership.recovery_timers import MISSING_CHUNK_WAIT
 from exactring.cluster.control.roster import Roster
-from exactring.cluster.control.status_warnings import add_warnings
+from exactring.cluster.control.status_warnings import add_warnings, describe_unconfirmed_voters
 from exactring.cluster.control.term_state import TermState
 from exactring.cluster.status import FINAL_STATES, CheckpointHolders, ChunkHolder, State, Status
 
@@ -46,12 +49,15 @@ def build_status(term: TermState, is_confirmed: bool, samples_per_second: float)
     """Return the status; it names a step and its hashes only if is_confirmed."""
     state, reason = describe_state(term)
     reason = reason if state in FINAL_STATES else add_warnings(term, state, reason)
+    reason = "; ".join(filter(None, (reason, describe_unconfirmed_voters(term)))) or None
     recovery = term.recovery
     published = term.published if is_confirmed else None
     entry = published.entries[-1] if published else None
     generation = recovery.generation if recovery else None
     workers = generation.workers if generation else list(term.roster.workers.values())
     missing = recovery.list_absent_machines() if recovery else term.discovery.missing_machines
+    if unconfirmed := {member.name for group in term.unconfirmed for member in group.members}:
+        missing = sorted(unconfirmed.union(missing))
     slow = recovery.health.list_slow_machines() if recovery else set()
     is_idle = recovery is not None and recovery.health.idle_s > term.context.timeout_s
     return Status(
@@ -144,6 +150,9 @@ def describe_state(term: TermState) -> tuple[State, str | None]:
     if publisher.missing_machines:
         reason = describe_missing_quorum(publisher.missing_machines)
         return "stopped" if term.is_stop_requested else "paused", reason
+    if publisher.is_blocked:
+        reason = describe_unread_witness(term.context)
+        return "stopped" if term.is_stop_requested else "paused", reason
     if recovery.is_complete:
         if term.published and term.published.record.step == term.context.run.job.steps:
             return "finished", None
@@ -171,7 +180,7 @@ def _describe_discovery(term: TermState) -> tuple[State, str | None]:
     context, discovery = term.context, term.discovery
     if term.is_exiting or (term.is_stop_requested and discovery.newest is None):
         return "stopped", "a stop was requested"
-    if term.is_stop_requested and (discovery.missing_machines or discovery.lacks_ledger):
+    if term.is_stop_requested and (discovery.decision.wait_reason or discovery.lacks_ledger):
         deadline_s = min(
             term.roster.changed_at_s + MISSING_CHUNK_WAIT * context.timeout_s,
             context.started_at_s + STOP_TIMEOUT_FACTOR * context.timeout_s,
@@ -179,8 +188,9 @@ def _describe_discovery(term: TermState) -> tuple[State, str | None]:
         if context.now_s >= deadline_s:
             return "stopped", discovery.reason
     is_overdue = context.now_s - context.started_at_s > context.timeout_s
+    is_unread = discovery.decision.wait_reason == "unread_witness"
     is_alone = len(term.roster.machines) == 1
-    is_paused = is_overdue and (is_alone or bool(discovery.missing_machines))
+    is_paused = is_overdue and (is_alone or bool(discovery.missing_machines) or is_unread)
     return "paused" if is_paused else "starting", _append_quarantines(discovery.reason, term.roster)
 
 

@@ -197,7 +197,7 @@ class Roster:
             context.actions.append(Close(connection_id))  # it tries again
             return
         if problem := self._find_admission_problem(hello):
-            context.send(connection_id, self._create_refusal(hello.machine, problem))
+            self._send_refusal(connection_id, hello.machine, problem)
             context.actions.append(Close(connection_id))
             return
         connected = machine.choose_worker().hello if machine else hello
@@ -254,7 +254,7 @@ class Roster:
     def refuse(self, machine: Machine, message: str) -> None:
         self._context.log("machine_refused", machine=machine.id.name, reason=message)
         for worker in list(machine.workers.values()):
-            self._context.send(worker.connection_id, self._create_refusal(machine.id, message))
+            self._send_refusal(worker.connection_id, machine.id, message)
             self.disconnect(worker)
 
     def get_machine(self, worker: Worker) -> Machine:
@@ -438,14 +438,15 @@ class Roster:
             self.report_finding(finding)
         return silent_workers
 
-    def _create_refusal(self, machine_id: MachineId, message: str) -> protocol.CoordinatorMessage:
-        context = self._context
+    def _send_refusal(self, connection_id: int, machine_id: MachineId, message: str) -> None:
+        context, published = self._context, self._context.published_record
         if machine_id.disk_id not in context.retired_disk_ids:
-            return protocol.Refusal(message, VERSION)
-        if context.run.options.retire_after_s:
-            return protocol.ReplaceHistory()
-        record = context.published_record or context.term.stored_record
-        return protocol.Refusal(message, VERSION, record)
+            context.send(connection_id, protocol.Refusal(message, VERSION))
+        elif not context.run.options.retire_after_s:
+            record = published or context.term.stored_record
+            context.send(connection_id, protocol.Refusal(message, VERSION, record))
+        elif published and not published.lost_head:  # until then, it connects again
+            context.send(connection_id, protocol.ReplaceHistory())
 
     def _is_following(self, machine: Machine) -> bool:
         return bool(machine.workers) and not machine.is_detached and self.has_promised(machine)
@@ -471,7 +472,7 @@ class Roster:
                 f"the worker speaks protocol {hello.protocol_version}, "
                 f"the coordinator {protocol.PROTOCOL_VERSION}"
             )
-        if hello.machine.disk_id in self._context.retired_disk_ids:
+        if self._context.has_head and hello.machine.disk_id in self._context.retired_disk_ids:
             return f"machine {hello.machine.name} was retired; give it an empty data directory"
         machine = self._machines_by_disk_id.get(hello.machine.disk_id)
         if machine and machine.id != hello.machine:

@@ -27,6 +27,18 @@ def add_warnings(term: TermState, state: State, reason: str | None) -> str | Non
     return "; ".join(filter(None, (reason, low_space, adoption, preemption, *conflicts))) or None
 
 
+def describe_unconfirmed_voters(term: TermState) -> str | None:
+    if not (groups := term.unconfirmed):
+        return None
+    names = sorted({member.name for group in groups for member in group.members})
+    option = " --accept-unknown-saves" if any(item.has_unknown_saves for item in groups) else ""
+    return (
+        f"saved_step is withheld until the job's last step, because the disks of "
+        f"{format_names(names)} may know later steps of another coordinator. Start them, or "
+        f"declare them gone with `exactring retire{option}`"
+    )
+
+
 def _describe_preemption_risk(term: TermState) -> str | None:
     context, usable = term.context, term.roster.list_usable()
     stable_count = term.roster.count_stable_machines()

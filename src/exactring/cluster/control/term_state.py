@@ -5,7 +5,7 @@ from exactring.cluster.control.commit.publisher import Publisher
 from exactring.cluster.control.context import Context
 from exactring.cluster.control.membership.recovery import Recovery
 from exactring.cluster.control.roster import Roster
-from exactring.storage.commit_record import Failure, History, MachineId
+from exactring.storage.commit_record import Failure, History, MachineId, UnconfirmedVoters
 
 
 class TermState:
@@ -26,11 +26,19 @@ class TermState:
     def published(self) -> History | None:
         """What readers may see."""
         history = self.publisher.published if self.publisher else None
-        return None if history is None or history.record.lost_head else history
+        is_withheld = history and (history.record.lost_head or history.record.unconfirmed)
+        return None if is_withheld else history
 
     @property
     def failure(self) -> Failure | None:
-        return self.context.failure or (self.published.record.failure if self.published else None)
+        history = self.publisher.published if self.publisher else None
+        record = history.record if history and not history.record.lost_head else None
+        return self.context.failure or (record.failure if record else None)
+
+    @property
+    def unconfirmed(self) -> tuple[UnconfirmedVoters, ...]:
+        latest = self.publisher.latest if self.publisher else None
+        return latest.record.unconfirmed if latest else ()
 
     @property
     def exit_code(self) -> int:
@@ -59,6 +67,6 @@ class TermState:
 
     def list_retirable_machines(self) -> list[MachineId]:
         """Return the known machines, and the absent voters that prevent an adoption."""
-        voters = self.discovery.catalog.list_unadopted_voters() if self.publisher else []
-        absent = (voter for voter in voters if voter.name not in self.roster.machines)
-        return [*self.list_known_machines(), *absent]
+        absent = self.discovery.catalog.list_absent_voters() if self.publisher else []
+        unconfirmed = (member for group in self.unconfirmed for member in group.members)
+        return [*self.list_known_machines(), *absent, *unconfirmed]

@@ -12,10 +12,9 @@ from typing import NoReturn
 
 import msgspec
 
-from exactring.cluster.control.events import Term
+from exactring.cluster.control.events import MachinesOverdue, Term
 from exactring.cluster.control.leader import Leader
 from exactring.cluster.control.memory_checks import compute_files_checksum
-from exactring.cluster.coordinator.backups import read_backup_record
 from exactring.cluster.coordinator.blobs import CoordinatorBlobs
 from exactring.cluster.coordinator.command_log import CommandLog
 from exactring.cluster.coordinator.driver import LeaderDriver, compute_disk_timeout_s
@@ -26,10 +25,11 @@ from exactring.cluster.coordinator.internal_errors import (
 )
 from exactring.cluster.coordinator.job_guard import JobGuard
 from exactring.cluster.coordinator.leader_probe import LeaderProbe
-from exactring.cluster.coordinator.retirement import RetirementTimer, retire_machines
+from exactring.cluster.coordinator.retirement import RetirementTimer
 from exactring.cluster.coordinator.storage import CoordinatorStorage, EventLog
 from exactring.cluster.coordinator.validator import Validator
 from exactring.cluster.coordinator.waiting_workers import WaitingWorkers
+from exactring.cluster.coordinator.witness_reader import WitnessReader
 from exactring.cluster.settings import CoordinatorSettings
 from exactring.cluster.store.backend import StoreError
 from exactring.cluster.store.election import POLL_INTERVAL_S
@@ -66,6 +66,7 @@ class Candidate:
         self.command_log = CommandLog(settings, storage)
         retire_after_s = settings.run.options.retire_after_s
         self._retirement_timer = RetirementTimer(retire_after_s) if retire_after_s else None
+        self._witnesses = WitnessReader(settings)
         self._may_lead_at_s = 0.0
         self._crash_count = self._stall_count = 0
         self._highest_step = -1  # that an ended term has published
@@ -98,15 +99,22 @@ class Candidate:
 
     async def run(self) -> NoReturn:
         logging.root.addHandler(handler := DamagedCodeHandler())
+        reading = asyncio.create_task(self._witnesses.serve_requests(self._get_leader))
         try:
             while True:
+                if reading.done():
+                    reading.result()
                 await self._poll()
                 self.has_polled.set()
                 await self.probe.wait_for_death(POLL_INTERVAL_S)
         finally:
+            reading.cancel()
             logging.root.removeHandler(handler)
             if self._driver is not None:
                 self._driver.end_term("the coordinator is exiting")
+
+    def _get_leader(self) -> Leader | None:
+        return self.driver.leader if self.driver else None
 
     async def _poll(self) -> None:
         store, problem = self._storage.store, None
@@ -129,7 +137,7 @@ class Candidate:
                 await self.command_log.record_publication(store.term_id)
             if self._settings.store_url is not None:
                 await self.waiting_workers.exchange_reports(self.driver)
-            await self._retire_overdue_machines()
+            self._retire_overdue_machines()
         except StoreError as error:
             problem = str(error)
         if self._driver is not None and self._driver.term_id != store.term_id:
@@ -146,12 +154,12 @@ class Candidate:
             _logger.warning(problem)
         self.problem = problem
 
-    async def _retire_overdue_machines(self) -> None:
+    def _retire_overdue_machines(self) -> None:
         driver, timer = self.driver, self._retirement_timer
         if driver is None or timer is None:
             return
         if names := timer.list_overdue_machines(driver.leader, time.monotonic()):
-            await retire_machines(driver, self.command_log, names, accepts_unknown_saves=False)
+            driver.dispatch(MachinesOverdue(names))
 
     async def _start_term(self, term_id: str) -> LeaderDriver:
         stored_record = await self._storage.read_stored_record()
@@ -165,7 +173,7 @@ class Candidate:
             process_started_at_unix_s=self.command_log.started_at_unix_s,
             commands=await self.command_log.start_term(term_id),
             is_store_restored=self.command_log.is_store_restored,
-            backup_record=await read_backup_record(self._settings.run),
+            evidence=await self._witnesses.start_term(),
             earlier_stops=self.command_log.earlier_stops,
             started_at_unix_s=time.time(),
             may_be_outdated=self.guard.has_followed or self._has_published,

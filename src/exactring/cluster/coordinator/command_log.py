@@ -5,15 +5,18 @@ import math
 import time
 from collections.abc import Callable, Collection
 from contextlib import suppress
+from pathlib import Path
 
 from msgspec.structs import replace
 
 from exactring.cluster.control.commands import Commands
 from exactring.cluster.coordinator.storage import CoordinatorStorage
 from exactring.cluster.settings import CoordinatorSettings
-from exactring.storage.commit_record import CommitRecord, MachineId, Membership
+from exactring.cluster.store.store_url import find_sqlite_path
+from exactring.storage.commit_record import CommitRecord, MachineId, Membership, RestoreMarker
 from exactring.storage.directories.restore_markers import create_marker, delete_markers, is_restored
 from exactring.storage.directories.run_directory import STORE_FILE
+from exactring.system.files import create_directory
 
 MAX_CTIME_LAG_S = 2.0  # after a write; it allows for file systems with coarse timestamps
 
@@ -31,12 +34,17 @@ class CommandLog:
         self._has_read_stops = False
         self._has_attempted_read = False
         self._lock = asyncio.Lock()
-        self._directory = settings.run_directory
+        self._directory = settings.run_directory  # of the markers
+        self._store_path: Path | None = self._directory / STORE_FILE  # None for etcd
+        if settings.store_url is not None:
+            self._store_path = find_sqlite_path(settings.store_url)
+            if path := self._store_path:
+                self._directory = path.with_name(f"markers-of-{path.name}")
         # The directory was copied since its last publication, so its store may be old.
         self.is_store_restored = False
         self._marked_voters: tuple[Membership, tuple[str, ...]] | None = None  # and retired disks
-        if self._is_exclusive:
-            self._mark_restored_store()
+        if self._store_path:
+            self._mark_restored_store(self._store_path)
             storage.record_listener = self._mark_voter_change
 
     @property
@@ -63,12 +71,10 @@ class CommandLog:
             if self._is_exclusive:
                 commands = replace(commands, stopped_at_unix_s=self._commands.stopped_at_unix_s)
             self._commands = commands
-        if self._is_exclusive:
-            if not self._has_read_stops:
-                await self._read_earlier_stops(commands, time.time())
-            self.is_store_restored = await asyncio.to_thread(
-                is_restored, self._directory, commands.marker
-            )
+        if self._is_exclusive and not self._has_read_stops:
+            await self._read_earlier_stops(commands, time.time())
+        if self._store_path:
+            self.is_store_restored = await self._is_restored(commands.marker)
             self._marked_voters = None
             if not self.is_store_restored:
                 await self._renew_marker(term_id)
@@ -99,6 +105,12 @@ class CommandLog:
         if self.is_store_restored:
             await self._renew_marker(term_id)
 
+    async def _is_restored(self, marker: RestoreMarker | None) -> bool:
+        """A record without a marker may be from a copy whose marker was lost with its commands."""
+        if marker is None:
+            return await self._storage.read_stored_record() is not None
+        return await asyncio.to_thread(is_restored, self._directory, marker)
+
     async def _read_earlier_stops(self, commands: Commands, end_unix_s: float) -> None:
         """A stop during the start binds. One after end_unix_s comes from a clock that is ahead."""
         record = await self._storage.read_stored_record()
@@ -117,19 +129,20 @@ class CommandLog:
 
     async def _renew_marker(self, term_id: str) -> None:
         """The store's thread keeps the deletion of an ended term before the next creation."""
+        await self._storage.call_store(lambda: create_directory(self._directory))
         marker = await self._storage.call_store(lambda: create_marker(self._directory))
         await self._update_commands(term_id, lambda item: replace(item, marker=marker))
         self.is_store_restored = False
         await self._storage.call_store(lambda: delete_markers(self._directory, marker))
 
-    def _mark_restored_store(self) -> None:
+    def _mark_restored_store(self, path: Path) -> None:
         """Delete the marker if a restore has replaced the store with one of the same voters.
 
         A write sets both ctime and mtime, but such a restore sets the backup's mtime. The first
         write of the lease erases that difference.
         """
         with suppress(OSError):  # a new directory has no store; the first poll reports other errors
-            stat = (self._directory / STORE_FILE).stat()
+            stat = path.stat()
             if stat.st_ctime - stat.st_mtime > MAX_CTIME_LAG_S:
                 delete_markers(self._directory, kept=None)
 

@@ -5,6 +5,7 @@ import itertools
 import logging
 import time
 from collections.abc import Awaitable, Callable
+from contextlib import suppress
 from functools import partial
 from typing import TypeVar, assert_never
 
@@ -17,7 +18,7 @@ from exactring.cluster.coordinator.blobs import CoordinatorBlobs
 from exactring.cluster.coordinator.done_delivery import DoneDelivery
 from exactring.cluster.coordinator.ledger_check import LedgerCheck
 from exactring.cluster.coordinator.publication_watchdog import PublicationWatchdog
-from exactring.cluster.coordinator.storage import CoordinatorStorage, EventLog
+from exactring.cluster.coordinator.storage import RETRY_INTERVAL_S, CoordinatorStorage, EventLog
 from exactring.cluster.coordinator.validator import Validator
 from exactring.cluster.coordinator.worker_connection import WorkerConnection
 from exactring.cluster.protocol import (
@@ -229,6 +230,8 @@ class LeaderDriver:
                 self._start_write(partial(self._store_blob, content), "a file")
             case events.RecordEpoch(epoch):
                 self._start_write(partial(self._record_epoch, epoch), "the epoch")
+            case events.CheckLease():
+                self._start_write(self._check_lease, "the lease")
             case events.AnswerRead(request_id, is_confirmed):
                 if published := self.leader.published:
                     self.ledger_check.check_head(published)  # its failure ends all reads
@@ -288,6 +291,19 @@ class LeaderDriver:
         await self._storage.record_epoch(self.term_id, epoch)
         return events.EpochRecorded()
 
+    async def _check_lease(self) -> events.Event | None:
+        """While the store is down, reads go unconfirmed until the lease expires."""
+        holds_lease = partial(self._storage.store.holds_lease, self.term_id)
+        while True:
+            with suppress(StoreError):
+                if await self._storage.call_store(holds_lease):
+                    return events.LeaseChecked()
+                self.end_term("the lease is lost")
+                return None
+            if not self._reads:
+                return events.LeaseChecked(is_held=False)
+            await asyncio.sleep(RETRY_INTERVAL_S)
+
     async def _send_ticks(self) -> None:
         while True:
             start_s = time.monotonic()
@@ -300,7 +316,7 @@ class LeaderDriver:
 
     def _check_publication(self) -> None:
         publisher, published = self.leader.publisher, self.leader.published
-        lacks_voters = publisher is None or bool(publisher.missing_machines)
+        lacks_voters = publisher is None or publisher.is_blocked
         self._watchdog.add_interval(events.TICK_INTERVAL_S, lacks_voters)
         entry_count = len(published.entries) if published else 0
         disk_timeout_s = compute_disk_timeout_s(self._failure_timeout_s, entry_count)

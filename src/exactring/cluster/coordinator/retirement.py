@@ -1,9 +1,14 @@
 """Retiring machines: for `retire`, and for `--retire-after` (journal/unattended-coordinator.md)."""
 
+import math
+
 from exactring.cluster.control.events import RetireRequested
 from exactring.cluster.control.leader import Leader
 from exactring.cluster.coordinator.command_log import CommandLog
 from exactring.cluster.coordinator.driver import LeaderDriver
+from exactring.cluster.store.election import POLL_INTERVAL_S
+
+MAX_POLL_GAP_S = 2 * POLL_INTERVAL_S
 
 
 async def retire_machines(
@@ -20,17 +25,19 @@ class RetirementTimer:
 
     def __init__(self, timeout_s: float) -> None:
         self._timeout_s = timeout_s
-        self._record_order: tuple[int, int] | None = None
-        self._blocking_since_s: dict[str, float] = {}  # by machine name
+        self._record_order = 0, 0
+        self._blocking_since_s: dict[str, float] = {}  # by machine name, in observed time
+        self._observed_s, self._polled_at_s = 0.0, math.inf
 
     def list_overdue_machines(self, leader: Leader, now_s: float) -> tuple[str, ...]:
-        record = leader.published.record if leader.published else leader.discovered_record
-        if (order := record.order if record else None) != self._record_order:
+        """Time in which this coordinator was paused or followed another one does not count."""
+        self._observed_s += min(max(0.0, now_s - self._polled_at_s), MAX_POLL_GAP_S)
+        self._polled_at_s, observed_s = now_s, self._observed_s
+        if (order := leader.published_order) > self._record_order:
             self._record_order, self._blocking_since_s = order, {}  # some leader has had a quorum
         if leader.get_status(False).state == "starting":  # the machines are still reconnecting
             return ()
         names = leader.list_blocking_machines()
-        since_s = {name: self._blocking_since_s.get(name, now_s) for name in names}
+        since_s = {name: self._blocking_since_s.get(name, observed_s) for name in names}
         self._blocking_since_s = since_s
-        overdue = tuple(name for name in names if now_s >= since_s[name] + self._timeout_s)
-        return overdue if overdue and not leader.find_retirement_problem(overdue) else ()
+        return tuple(name for name in names if observed_s >= since_s[name] + self._timeout_s)

@@ -88,6 +88,11 @@ class ControlStore:
     def read_value(self, key: str) -> bytes | None:
         return self._backend.read(key)
 
+    def holds_lease(self, term_id: str) -> bool:
+        """Return whether the store, read now, names the term term_id."""
+        lease = _decode_lease(self._backend.read(_LEASE_KEY))
+        return lease is not None and lease.term_id == term_id
+
     def write_value(self, term_id: str, key: str, value: bytes) -> bool:
         """Store value and return True, if the term term_id still holds the lease."""
         return self.term_id == term_id and self._write_as_leader({key: value})

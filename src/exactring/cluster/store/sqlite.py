@@ -18,6 +18,7 @@ _HEADER = b"SQLite format 3\0"
 _TABLE = "store_v1 (key TEXT PRIMARY KEY, value BLOB)"
 _MAX_PAGE_BYTES = 1 << 16  # the first page has the schema
 _MAX_REPLACEMENT_COUNT = 10  # of corrupt files, without a successful write between them
+_CORRUPTION_CHECK_COUNT = 3
 _logger = logging.getLogger(__name__)
 
 
@@ -26,7 +27,8 @@ class SqliteBackend:
 
     def __init__(self, path: Path) -> None:
         self._path = path
-        self._replacement_count = 0
+        # Since the last write. The second counts the errors after which the file was intact.
+        self._replacement_count = self._unexplained_count = 0
 
     def read(self, key: str) -> bytes | None:
         with self._connect() as connection:
@@ -38,7 +40,7 @@ class SqliteBackend:
             if _select_value(connection, key) != expected:
                 return False
             connection.executemany("INSERT OR REPLACE INTO store_v1 VALUES (?, ?)", updates.items())
-        self._replacement_count = 0
+        self._replacement_count = self._unexplained_count = 0
         return True
 
     def close(self) -> None:
@@ -61,7 +63,7 @@ class SqliteBackend:
                 yield connection
         except (OSError, UnicodeDecodeError, sqlite3.Error) as error:
             if self._is_corruption(error):
-                self._rename_corrupt_file()
+                self._record_corruption()
             raise StoreError(f"SQLite store {self._path}: {error}") from error
 
     def _is_corruption(self, error: Exception) -> bool:
@@ -70,6 +72,25 @@ class SqliteBackend:
             return os.access(self._path, os.W_OK)
         # The module fails to decode an error message that quotes a damaged schema.
         return code & 0xFF in _CORRUPTION_CODES or isinstance(error, UnicodeDecodeError)
+
+    def _record_corruption(self) -> None:
+        """SQLite reports a read that fails with EIO as corruption, so the file is read again."""
+        for _ in range(_CORRUPTION_CHECK_COUNT):
+            try:
+                connection = sqlite3.connect(
+                    self._path, timeout=LOCK_TIMEOUT_S, isolation_level=None
+                )
+                with closing(connection):
+                    connection.execute("BEGIN IMMEDIATE")
+                    connection.execute("SELECT key, CAST(value AS BLOB) FROM store_v1").fetchall()
+                    if connection.execute("PRAGMA integrity_check").fetchall() == [("ok",)]:
+                        self._unexplained_count += 1
+                        if self._unexplained_count < _MAX_REPLACEMENT_COUNT:
+                            return
+            except (UnicodeDecodeError, sqlite3.Error) as error:
+                if not self._is_corruption(error):
+                    return
+        self._rename_corrupt_file()
 
     def _rename_corrupt_file(self) -> None:
         """Turn a corrupt store into a lost one, which the machines' commit records cover."""

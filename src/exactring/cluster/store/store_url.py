@@ -18,13 +18,17 @@ _USES_TLS = {"etcd": False, "http": False, "etcds": True, "https": True}
 _logger = logging.getLogger(__name__)
 
 
+def find_sqlite_path(url: str) -> Path | None:
+    is_sqlite = url.startswith(_SQLITE_PREFIX) and url != _SQLITE_PREFIX
+    return Path(url.removeprefix(_SQLITE_PREFIX)).absolute() if is_sqlite else None
+
+
 def open_backend(url: str, default_name: str, credentials: Path | None) -> Backend:
     """Open sqlite://PATH or etcd[s]://HOST:PORT[,HOST:PORT...][/NAME].
 
     NAME separates the runs that share an etcd cluster, and defaults to default_name.
     """
-    if url.startswith(_SQLITE_PREFIX) and url != _SQLITE_PREFIX:
-        path = Path(url.removeprefix(_SQLITE_PREFIX)).absolute()
+    if path := find_sqlite_path(url):
         claim_store_file(path)
         return SqliteBackend(path)
     if "@" in url.rpartition(":")[0] or "@" in url.partition("://")[2].partition("/")[0]:

@@ -8,7 +8,7 @@ import secrets
 from pathlib import Path
 
 from exactring.storage.commit_record import RestoreMarker
-from exactring.system.files import sync_directory, write_durably
+from exactring.system.files import list_directory, sync_directory, write_durably
 
 _NAME_FORMAT = "restore-{}.marker"
 _DIGIT_COUNT = 16
@@ -22,7 +22,7 @@ def create_marker(directory: Path) -> RestoreMarker:
 
 
 def delete_markers(directory: Path, kept: RestoreMarker | None) -> None:
-    for path in directory.glob(_NAME_FORMAT.format("[0-9a-f]" * _DIGIT_COUNT)):
+    for path in list_directory(directory, _NAME_FORMAT.format("[0-9a-f]" * _DIGIT_COUNT)):
         if kept is None or path.name != kept.name:
             path.unlink(missing_ok=True)
     sync_directory(directory)

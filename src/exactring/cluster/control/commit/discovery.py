@@ -1,6 +1,6 @@
 """How a new leader finds the head: probe, collect promises from a quorum, load the history."""
 
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 from dataclasses import dataclass
 
 from msgspec.structs import replace
@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from exactring.cluster import protocol
 from exactring.cluster.consensus import quorum
 from exactring.cluster.consensus.head import Decision, Evidence, choose_head
+from exactring.cluster.consensus.skipped_voters import get_confirmed_order
 from exactring.cluster.control.commit.run_catalog import RunCatalog
 from exactring.cluster.control.context import Context
 from exactring.cluster.control.events import RecordEpoch, Resign
@@ -51,42 +52,48 @@ class Discovery:
         ]
         self._history: History | None = None  # the last one that a machine has sent
         self._foreign_runs = ForeignRuns(context, roster)
-        self._reported_run_ids: dict[str, str | None] = {}  # of this job, by machine name
+        self._evidence = term.evidence
+        self._reported_run_ids = term.evidence.reported_run_ids
+        if term.stored_record:
+            term.evidence.add_record(term.stored_record, is_published=True)
+        self._unreadable_runs = term.evidence.unreadable_runs
+        self.overdue_disk_ids: set[str] = set()  # by --retire-after
         self._recorded_epoch = term.stored_epoch
         self._is_recording_epoch = False
         self.accepts_unknown_saves = False  # set by `retire`
         self._settings_hash = context.run.hash_settings()
-        self.run_id = self._own_records[0].run_id if self._own_records else None
+        known = self._own_records or term.evidence.list_publications()
+        self.run_id = known[0].run_id if known else None
         self.catalog = RunCatalog(context, roster)
         self.catalog.add_runs(run for r in self._own_records for run in expand_runs(r, r))
+        self.catalog.add_runs(term.evidence.listed_runs)
         self._other_runs_epoch = 0  # the highest that a machine has promised in another run
         self._abandoned: list[CommitRecord] = []  # they contradict a published record
-        # With a shared store, the mirror is from this coordinator's last term, however long ago.
-        has_record = bool(term.stored_record or (term.mirror and term.is_exclusive))
-        newest = quorum.choose_newest_record((), self._own_records)
-        self._decision = Decision(
-            newest=newest,
-            memberships=(newest.members,) if newest else (),
-            has_stored_record=has_record and not term.is_store_restored,
-        )
+        self.decision = choose_head(self._collect_evidence([]))
         self.lacks_ledger = False  # a read quorum has promised, and lacks the newest history
         self.head: Head | None = None
+        # While this leader's records are withheld: the order of the last one that was not.
+        self.confirmed_order: tuple[int, int] | None = None
         self.is_run_tentative = False  # this leader has begun a new run and not yet published it
         self.missing_machines: list[str] = []
         self.reason = "waiting for machines"
 
     @property
     def newest(self) -> CommitRecord | None:
-        return self._decision.newest
+        return self.decision.newest
 
     @property
     def memberships(self) -> tuple[Membership, ...]:
-        return self._decision.memberships
+        return self.decision.memberships
 
     def check_state(self, machine: Machine, state: MachineState) -> None:
         """Switch or refuse a directory of another run, and yield to a higher epoch."""
         context, other_runs_epoch = self._context, state.runs.votes.promised_epoch
         self.catalog.add_deletions(state.runs.deleted.items())
+        if state.listing is not None:  # only the answer to a Probe describes the runs
+            self._unreadable_runs.pop(machine.id.name, None)
+            if names := state.runs.unreadable_names:
+                self._unreadable_runs[machine.id.name] = names
         self._check_run(machine, state)
         # A machine that is switched returns with its current promise as that of another run.
         switched_epoch = 0 if machine.workers else state.promised_epoch
@@ -95,15 +102,35 @@ class Discovery:
             return
         is_unlisted = self.is_run_tentative and not self._list_continuable_runs()
         self.catalog.record_state(machine.id, state)
+        self._add_evidence(state)
         epoch = max(
             other_runs_epoch, 0 if self._roster.has_promised(machine) else state.promised_epoch
         )
         if is_unlisted and self._list_continuable_runs() and not context.run.origin:
             self._resign_for_run(machine)
+        elif self.head and self._has_later_record(state):
+            context.actions.append(Resign(f"{machine.id.name} has a record of another leader"))
         elif 0 < context.epoch <= epoch and self.head:
             context.actions.append(Resign(f"{machine.id.name} follows a newer leader"))
         elif context.epoch <= epoch:
             context.epoch = 0
+
+    def _add_evidence(self, state: MachineState) -> None:
+        context, origin = self._context, self._context.run.origin
+        if self.head is None:
+            self._evidence.listed_runs = self._list_continuable_runs()
+        for record in filter(None, (state.published, state.retiring_record, state.record)):
+            is_own = record.run_id == self.run_id and record.epoch == context.epoch and self.head
+            # A resume does not depend on the machines of the run that its origin continues.
+            is_relevant = origin is None or record.head_step > origin.step
+            if record.run_id == self.run_id and is_relevant and not is_own:
+                is_published = record in (state.published, state.retiring_record)
+                self._evidence.add_record(record, is_published)
+
+    def _has_later_record(self, state: MachineState) -> bool:
+        """Return whether a skipped voter shows that another leader has continued the run."""
+        record, order = state.record, self.confirmed_order
+        return bool(order and record and not record.unconfirmed and record.order > order)
 
     def _check_run(self, machine: Machine, state: MachineState) -> None:
         context, record, foreign_runs = self._context, state.record, self._foreign_runs
@@ -116,6 +143,7 @@ class Discovery:
         if not (self.head or self._own_records) and foreign_runs.is_previous_job(self.run_id):
             # The run was adopted from a machine that had missed its end.
             foreign_runs.disconnect_run_machines(self.run_id)
+            self._evidence.discard_run(self.run_id)
             self.run_id, self.missing_machines = None, []
             if not machine.workers:
                 return
@@ -147,6 +175,11 @@ class Discovery:
         else:
             foreign_runs.switch_back(machine, state, published_run_id)
 
+    def has_abandoned(self, record: CommitRecord) -> bool:
+        """Return whether record is withheld, and of a revision that contradicts the run's."""
+        hashes = (item.job_hashes for item in self._abandoned if item.unconfirmed)
+        return bool(record.unconfirmed) and record.job_hashes in hashes
+
     def receive_history(self, worker: Worker, reply: protocol.HistoryReply) -> None:
         entries, record = worker.take_pages(), reply.record
         # HistoryRepair fetches each manifest that is dropped here.
@@ -168,7 +201,7 @@ class Discovery:
                 continue
             if state is None:
                 self._roster.request(machine, protocol.Probe())
-            else:
+            elif machine.id.disk_id not in context.retired_disk_ids:
                 is_bound = self.head is not None and not self.is_run_tentative
                 binding = self._settings_hash if is_bound else None
                 promise = protocol.Promise(context.epoch, context.term.leader_id, binding)
@@ -182,7 +215,7 @@ class Discovery:
 
     def breaks_read_quorum(self, retired_disk_ids: Collection[str]) -> bool:
         """Return whether the last saves may be known only to the machines of retired_disk_ids."""
-        if self.head or self._decision.has_stored_record or self.newest is None:
+        if self.head or self.decision.has_stored_record or self.newest is None:
             return False
         return quorum.breaks_read_quorum(
             self.memberships, self.newest.retired_disk_ids, retired_disk_ids
@@ -191,29 +224,50 @@ class Discovery:
     def advance_discovery(self) -> None:
         context, self.lacks_ledger = self._context, False
         if context.epoch == 0:
-            probed = [machine for machine in self._roster.machines.values() if machine.state]
+            probed = self._list_heard(lambda _: True)
             if not self._is_recording_epoch and self._find_quorum(probed) is not None:
-                epochs = self._recorded_epoch, *(record.epoch for record in self._own_records)
+                epochs = self._recorded_epoch, *(r.epoch for r in self._list_known_records())
                 self._recorded_epoch = 1 + max(self._find_highest_promise(), *epochs)
                 self._is_recording_epoch = True
                 context.actions.append(RecordEpoch(self._recorded_epoch))
             return
-        promised = [m for m in self._roster.machines.values() if self._roster.has_promised(m)]
+        promised = self._list_heard(self._roster.has_promised)
         memberships = self._find_quorum(promised)
         if memberships is None:
+            return
+        if any(record.epoch >= context.epoch for record in self._list_known_records()):
+            context.epoch = 0
             return
         if self.newest is None:
             self.run_id, self.head = context.term.leader_id, Head(None, ())
             self.is_run_tentative = True
         elif history := self._load_newest_history(self.newest, promised):
-            published = self._decision.published
+            published = [record for record in self.decision.published if not record.unconfirmed]
             if self.newest in published or all(continues_record(history, r) for r in published):
-                if self._decision.needs_new_run_id:
-                    record = replace(history.record, resumed_run_id=context.term.leader_id)
-                    history = replace(history, record=record)
-                self.run_id, self.head = history.record.run_id, Head(history, memberships)
+                record = replace(history.record, unconfirmed=self.decision.unconfirmed)
+                if self.decision.needs_new_run_id:
+                    record = replace(record, resumed_run_id=get_resumed_run_id(context))
+                self.confirmed_order = get_confirmed_order(record) if record.unconfirmed else None
+                self.run_id, self.lacks_ledger = record.run_id, False
+                self.head = Head(replace(history, record=record), memberships)
             else:
-                self._abandoned.append(self._decision.candidate or self.newest)
+                self._abandoned.append(self.decision.candidate or self.newest)
+
+    def _list_heard(self, has_answered: Callable[[Machine], bool]) -> list[Machine]:
+        """A retired disk promises nothing, but its machine may be a voter under another disk id."""
+        retired = self._context.retired_disk_ids
+        recorded = self.newest.retired_disk_ids if self.newest else ()
+        return [
+            m
+            for m in self._roster.machines.values()
+            if m.state
+            and (m.id.disk_id in recorded if m.id.disk_id in retired else has_answered(m))
+        ]
+
+    def _list_known_records(self) -> list[CommitRecord]:
+        evidence = self._evidence
+        reported = *evidence.list_publications(), *evidence.list_proposals()
+        return [*self._own_records, *reported, *evidence.list_backup_records()]
 
     def _resign_for_run(self, machine: Machine) -> None:
         self._context.actions.append(Resign(f"{machine.id.name} knows a run of this job"))
@@ -224,10 +278,20 @@ class Discovery:
 
     def _find_quorum(self, machines: list[Machine]) -> tuple[Membership, ...] | None:
         """Update newest; return its live memberships if machines are a read quorum of each."""
-        self._decision = decision = choose_head(self._collect_evidence(machines))
+        self.decision = decision = choose_head(self._collect_evidence(machines))
+        if (record := self._context.term.stored_record) and not decision.has_stored_record:
+            self._evidence.outdated_order = record.order
+        if decision.newest and self.run_id not in (None, decision.newest.run_id):
+            self._foreign_runs.disconnect_run_machines(self.run_id)  # the backup has a later run
+            self._evidence.discard_run(self.run_id)
+            self.run_id = decision.newest.run_id
+            return None
         if self._is_waiting_for_expected(machines):
             return None
         self.missing_machines = list(decision.missing_machines)
+        if decision.wait_reason == "unread_witness":
+            self.reason = describe_unread_witness(self._context)
+            return None
         if decision.wait_reason:
             self.reason = _describe_wait(decision)
             return None
@@ -240,7 +304,8 @@ class Discovery:
         return decision.memberships
 
     def _collect_evidence(self, machines: list[Machine]) -> Evidence:
-        context = self._context
+        context, term, evidence = self._context, self._context.term, self._evidence
+        origin, stored = context.run.origin, term.stored_record
         listed = [run for run in self.catalog.runs if run.run_id == self.run_id]
         listed = listed if self.run_id else self._list_continuable_runs()
         return Evidence(
@@ -248,15 +313,24 @@ class Discovery:
             run_id=self.run_id,
             settings_hash=self._settings_hash,
             own_records=self._own_records,
-            has_stored_record=self._decision.has_stored_record,
+            # The mirror may be from a term under another store, so it is only a witness.
+            has_stored_record=stored is not None and not term.is_store_restored,
+            is_store_outdated=stored is not None and stored.order == evidence.outdated_order,
+            is_store_shared=not term.is_exclusive,
             recorded_epoch=self._recorded_epoch,
-            backup_record=context.term.backup_record,
+            reported_publications=evidence.list_publications(),
+            reported_proposals=evidence.list_proposals(),
+            backup_records=evidence.list_backup_records(),
+            has_unread_witness=evidence.is_backup_unknown or evidence.is_output_unknown,
             listed_run=listed[-1] if listed else None,
             deletions=tuple(self.catalog.deletions.items()),
             abandoned=self._abandoned,
             retired_disk_ids=context.retired_disk_ids,
             accepts_unknown_saves=self.accepts_unknown_saves,
-            has_origin=context.run.origin is not None,
+            overdue_disk_ids=self.overdue_disk_ids,
+            origin_step=origin.step if origin else None,
+            resumes_backup=evidence.resumes_backup,
+            last_step=context.last_step,
             has_fixed_machines=bool(context.run.expected_machines),
         )
 
@@ -274,7 +348,8 @@ class Discovery:
             )
         else:
             self._foreign_runs.discard_run(newest.run_id)
-            self.run_id, self._decision = None, Decision(newest=None)
+            self._evidence.discard_run(newest.run_id)
+            self.run_id, self.decision = None, Decision(newest=None)
 
     def _is_waiting_for_expected(self, machines: list[Machine]) -> bool:
         context = self._context
@@ -291,6 +366,14 @@ class Discovery:
                 self.reason = (
                     f"waiting for {name}, which has run {run_id} of this job. If all machines "
                     "of that run are lost, restart the coordinator to begin a new run"
+                )
+                return False
+        for name, run_names in () if self.accepts_unknown_saves else self._unreadable_runs.items():
+            known_ids = (*(run.run_id for run in self.catalog.runs), *self.catalog.deletions)
+            if unknown_names := [item for item in run_names if not item.startswith(known_ids)]:
+                self.reason = (
+                    f"{name} cannot read {', '.join(unknown_names)}, which may have a run of this "
+                    "job. Repair or remove that directory"
                 )
                 return False
         connected_count = len(self._roster.machines)
@@ -311,11 +394,13 @@ class Discovery:
 
     def _load_newest_history(self, newest: CommitRecord, machines: list[Machine]) -> History | None:
         """Load newest or, if its ledger is gone with all its members, the best older copy."""
+        retired = self._context.retired_disk_ids
+        disk_ids = {machine.id.disk_id for machine in machines} - retired
+        machines = [m for m in self._roster.machines.values() if m.id.disk_id in disk_ids | retired]
         history = self._load_history(newest, machines)
-        disk_ids = {machine.id.disk_id for machine in machines}
         has_member = any(member.disk_id in disk_ids for member in newest.members)
-        context, mirror = self._context, self._context.term.mirror
-        is_lost = self.lacks_ledger and (not has_member or self._decision.source != "voters")
+        context, evidence = self._context, self._evidence
+        is_lost = self.lacks_ledger and (not has_member or self.decision.source != "voters")
         if not (is_lost or newest.lost_head):
             return history
         if context.now_s < context.started_at_s + LEDGER_COPY_WAIT * context.timeout_s:
@@ -324,10 +409,11 @@ class Discovery:
         if not (is_lost or any(has_longer_ledger(m.state, newest) for m in machines if m.state)):
             return history
         records = [machine.state.record for machine in machines if machine.state]
+        records += (item.record for item in self._list_local_histories())
         # Training is deterministic, so even an unpublished record has a prefix of the ledger.
         copies = [
             record
-            for record in filter(None, (*records, mirror.record if mirror else None))
+            for record in filter(None, records)
             if record.run_id == newest.run_id and record not in self._abandoned
             if record.job_hashes == newest.job_hashes[: len(record.job_hashes)]
         ]
@@ -338,11 +424,21 @@ class Discovery:
             return is_job_known, record.step, len(record.job_hashes)
 
         copy = max(copies, key=rank_copy, default=None)
+        backup_steps = (r.step for r in evidence.list_backup_records() if r.run_id == newest.run_id)
+        if max(backup_steps, default=-1) > (copy.step if copy else -1):
+            evidence.needs_backup_history = evidence.has_backup
+            if evidence.has_backup and not evidence.has_tried_backup_history:
+                self.lacks_ledger, self.reason = False, "loading the ledger from --backup"
+                return None
+        has_no_source = evidence.lacks_backup_history or not evidence.needs_backup_history
+        if copy is None and has_no_source and self.accepts_unknown_saves and not self._own_records:
+            evidence.discard_run(newest.run_id)  # only its record is left
+            self.run_id = None
         if copy is None or (history := self._load_history(copy, machines)) is None:
             return None
         job = history.job if copy.job_hashes == newest.job_hashes else context.run.job
         if hash_job(job) != newest.job_hashes[-1]:
-            if self._decision.source == "deletion":
+            if self.decision.source == "deletion":
                 self._discard_deleted_run(newest)
                 return None
             self.lacks_ledger = True
@@ -356,8 +452,12 @@ class Discovery:
             return None
         return replace(history, record=_rewind_record(newest, copy), job=job)
 
+    def _list_local_histories(self) -> list[History]:
+        histories = self._history, self._context.term.mirror, self._evidence.backup_history
+        return list(filter(None, histories))
+
     def _load_history(self, record: CommitRecord, machines: list[Machine]) -> History | None:
-        for history in filter(None, (self._history, self._context.term.mirror)):
+        for history in self._list_local_histories():
             if _has_same_history(history.record, record):
                 return History(record, history.job, history.entries, history.manifests)
         sources = [
@@ -375,6 +475,20 @@ class Discovery:
             source = max(sources, key=lambda m: len(m.state.manifest_hashes) if m.state else 0)
             self._roster.request(source, protocol.ReadHistory())
         return None
+
+
+def get_resumed_run_id(context: Context) -> str:
+    """Return the run_id that readers see of a run that continues from its origin."""
+    origin = context.run.origin
+    return (origin and origin.run_id) or context.term.leader_id
+
+
+def describe_unread_witness(context: Context) -> str:
+    evidence = context.term.evidence
+    if not evidence.is_backup_unknown:
+        return "waiting for --output, which may have the bundle of this job"
+    cause = f": {evidence.backup_problem}" if evidence.backup_problem else ""
+    return f"waiting for --backup, which records the run and its voters{cause}"
 
 
 def describe_missing_quorum(machine_names: list[str]) -> str:

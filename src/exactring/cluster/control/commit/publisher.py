@@ -11,16 +11,16 @@ from exactring.cluster import protocol
 from exactring.cluster.consensus.quorum import (
     count_required_members,
     find_missing_writers,
-    lacks_witnesses,
     list_predecessors,
 )
 from exactring.cluster.consensus.stable_voters import has_stable_machines
+from exactring.cluster.control.commit.backup_fence import BackupFence
 from exactring.cluster.control.commit.blob_transfer import (
     build_store_request,
     choose_list_holders,
     has_durable_lists,
 )
-from exactring.cluster.control.commit.discovery import Head
+from exactring.cluster.control.commit.discovery import Head, get_resumed_run_id
 from exactring.cluster.control.commit.proposal_stall import ProposalStall
 from exactring.cluster.control.commit.run_catalog import RunCatalog
 from exactring.cluster.control.commit.voters import (
@@ -47,13 +47,11 @@ from exactring.storage.commit_record import (
     MachineId,
     Membership,
     find_first_missing_step,
-    hash_content,
     list_revision_blobs,
 )
 from exactring.storage.ledger.entry import LedgerEntry
 
 MAX_RECORDED_ABSENT_COUNT = 32  # bounds the record; the leader itself remembers all
-RUN_ID_LENGTH = 32
 
 
 class Publisher:
@@ -76,10 +74,10 @@ class Publisher:
         self._known_usable: list[Machine] = []  # the roster's list when known_machines was updated
         self._slow_voters = SlowVoters(context)
         self._stall = ProposalStall(context)
+        self.backup_fence = BackupFence(context, run_id, head.history)
         self._pins = PinnedSaves(head.history.record if head.history else None, context.now_s)
         self._frees_checkpoints = True  # the published record brought a new save
         self._memberships = head.memberships
-        self._has_new_run_id = False  # since the last publication
         self._is_dirty = head.history is not None
         self.proposed_sequence = 0
         self.stopped_at_s = math.inf  # machines that connect later are replacements
@@ -111,9 +109,14 @@ class Publisher:
         return not (self._is_dirty or self._proposal or self.recording)
 
     @property
+    def is_blocked(self) -> bool:
+        """The proposal waits for absent voters, or for a backup that does not answer."""
+        return bool(self.missing_machines) or self.backup_fence.is_overdue
+
+    @property
     def is_idle(self) -> bool:
         """Nothing is left to write that can be written now."""
-        is_blocked = bool(self.missing_machines) or len(self._list_candidates()) < 2
+        is_blocked = self.is_blocked or len(self._list_candidates()) < 2
         voters = self._find_usable(self._list_current_members())
         is_waiting = self.recording is not None or any(m.pending_request_worker for m in voters)
         return not is_waiting and (self.is_caught_up or is_blocked)
@@ -145,6 +148,11 @@ class Publisher:
         if self.latest:
             self.latest = replace(self.latest, record=replace(self.latest.record, **fields))
             self._is_dirty = True
+
+    def discard_proposal(self) -> None:
+        """Call it when the quorums shrink, so that only a record that says so profits from it."""
+        self._proposal, self.missing_machines = None, []
+        self.update_record()
 
     def add_save(
         self, entries: list[LedgerEntry], step: int, manifest: bytes, is_archive: bool
@@ -211,7 +219,7 @@ class Publisher:
             not previous or previous.record.recent_saves != record.recent_saves
         )
         self.published, self.recording = self.recording, None
-        self._memberships, self._has_new_run_id = (self.published.record.members,), False
+        self._memberships = (self.published.record.members,)
         self.check_record()
 
     def advance_publication(self) -> None:
@@ -226,7 +234,6 @@ class Publisher:
             if has_stable_machines(had_stable, self._roster.count_stable_machines()) != had_stable:
                 record = replace(self.latest.record, has_stable_machines=True)
                 self.latest = replace(self.latest, record=record)  # it needs no record of its own
-        self._renew_run_id()
         self._catalog.advance_adoptions()
         self._is_dirty |= self._catalog.has_changed
         if voters := self._choose_next_voters(self.latest, self._list_candidates()):
@@ -240,6 +247,9 @@ class Publisher:
         self._update_machines(recipients, history.record)
         if self._proposal and self._is_stored(history.record, recipients, adopted):
             self.check_record()
+            if not self.backup_fence.may_publish(history.record):
+                self._stall.reset_timer()
+                return
             stored_on = [m.id for m in recipients if _has_stored(m, history.record)]
             self._catalog.finish_adoptions(history.record, stored_on)
             self._is_dirty |= self._catalog.has_changed
@@ -256,18 +266,6 @@ class Publisher:
                 state = machine.state if machine.is_current else None
                 if state and (request := build_store_request(state, hashes)):
                     self._roster.request(machine, request)
-
-    def _renew_run_id(self) -> None:
-        """Retired voters may continue the earlier id (journal/choosing-the-head.md)."""
-        context, published = self._context, self.published
-        has_finished = published and published.record.step == published.job.steps  # they know it
-        if context.retired_disk_ids and not (self._has_new_run_id or has_finished):
-            self._has_new_run_id = lacks_witnesses(self._memberships, context.retired_disk_ids)
-            if self._has_new_run_id:
-                seed = f"{context.term.leader_id}-{self.proposed_sequence}".encode()
-                self.update_record(resumed_run_id=hash_content(seed)[:RUN_ID_LENGTH])
-                self._catalog.require_new_run_ids()
-                self._proposal = None  # it has the earlier id
 
     def _list_adopted_memberships(self, record: CommitRecord) -> list[Membership]:
         """Return the former voters of adopted runs, if a write quorum of them can store record."""
@@ -402,7 +400,7 @@ class Publisher:
         stored_on = {machine.id for machine in recipients if _has_stored(machine, record)}
         if not stored_on.issuperset(record.members):
             return False
-        retired, reachable = self._context.retired_disk_ids, [m.id for m in recipients]
+        retired, reachable = self._context.excluded_disk_ids, [m.id for m in recipients]
         missing = (find_missing_writers(m, reachable, retired) for m in record.predecessors)
         self.missing_machines = sorted({name for names in missing for name in names})
         memberships = *record.predecessors, *adopted
@@ -419,6 +417,7 @@ class Publisher:
             settings_hash=self._context.run.hash_settings(),
             job_hashes=(self.job_hash,),
             is_resumed=bool(ledger := self._context.run.expected_ledger),
+            resumed_run_id=origin.run_id if (origin := self._context.run.origin) else None,
             resumed_step=ledger[-1].step if ledger else None,
             step=entry.step,
             data_cursor=entry.data_cursor,
@@ -442,7 +441,9 @@ class Publisher:
         if latest and run.origin and latest.record.head_step < run.origin.step:
             entry = run.expected_ledger[run.origin.step]
             lost_head = LostHead(entry.step, entry.chain_hash)
-            self.update_record(lost_head=lost_head, resumed_run_id=self._context.term.leader_id)
+            self.update_record(
+                lost_head=lost_head, resumed_run_id=get_resumed_run_id(self._context)
+            )
 
 
 def _index_by_name(machines: Iterable[MachineId]) -> dict[str, MachineId]:

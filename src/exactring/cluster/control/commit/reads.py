@@ -7,7 +7,7 @@ from typing import NamedTuple
 from exactring.cluster import protocol
 from exactring.cluster.consensus.quorum import is_confirmation_quorum
 from exactring.cluster.control.context import Context
-from exactring.cluster.control.events import AnswerRead, RecordEpoch, Resign
+from exactring.cluster.control.events import AnswerRead, CheckLease, Resign
 from exactring.cluster.control.roster import Roster, Worker
 from exactring.storage.commit_record import MachineId, Membership
 
@@ -23,7 +23,10 @@ class _Read(NamedTuple):
 
 
 class ReadConfirmer:
-    """Reads that arrive during a round share the next one. Only the voters take part."""
+    """Reads that arrive during a round share the next one. The voters and a shared store take part.
+
+    The voters alone would not do, because the next leader may have retired them.
+    """
 
     def __init__(self, context: Context, roster: Roster) -> None:
         self._context, self._roster = context, roster
@@ -31,13 +34,13 @@ class ReadConfirmer:
         self._round_number = 0
         self._confirmed_by: set[MachineId] = set()
         self.has_failed = False  # a read was not confirmed; the caller resets it
-        # A fenced write shows that no newer leader shares the store, as if that were exclusive.
-        self.may_check_store = False
-        self._store_round_number: int | None = None  # of the write that is under way
+        # The lease shows that no newer leader shares the store, as if that were exclusive.
+        self.relies_on_lease = False
+        self._store_round_number: int | None = None  # of the check that is under way
         self._is_store_checked = False  # in this round
 
-    def finish_store_check(self) -> None:
-        self._is_store_checked = self._store_round_number == self._round_number
+    def finish_store_check(self, is_held: bool) -> None:
+        self._is_store_checked = is_held and self._store_round_number == self._round_number
         self._store_round_number = None
 
     def add_read(self, request_id: int) -> None:
@@ -59,14 +62,15 @@ class ReadConfirmer:
         context, reads = self._context, self._reads
         if not reads:
             return
-        is_confirmed = self._is_quorum(memberships, self._confirmed_by, self._is_store_checked)
+        has_lease = context.term.is_exclusive or self._is_store_checked
+        is_confirmed = has_lease and self._is_quorum(memberships, self._confirmed_by)
         while is_confirmed and reads and reads[0].round_number <= self._round_number:
             context.actions.append(AnswerRead(reads.popleft().request_id, True))
         members = (member for membership in memberships for member in membership)
         # Only its state shows whether a machine has promised a later epoch in another run.
         voters = {m.id: m for m in map(self._roster.find_machine, members) if m and m.state}
         reachable = voters.keys() | self._confirmed_by
-        is_possible = self._is_quorum(memberships, reachable, self.may_check_store)
+        is_possible = self._is_quorum(memberships, reachable)
         while reads and (not is_possible or reads[0].deadline_s <= context.now_s):
             context.actions.append(AnswerRead(reads.popleft().request_id, False))
             self.has_failed = True
@@ -75,13 +79,13 @@ class ReadConfirmer:
             self._is_store_checked, request = False, protocol.ConfirmEpoch(self._round_number)
             for machine in voters.values():
                 context.send(machine.choose_worker().connection_id, request)
-        needs_store = reads and not self._is_quorum(memberships, reachable, self._is_store_checked)
+        needs_store = reads and not (context.term.is_exclusive or self._is_store_checked)
         if needs_store and self._store_round_number is None:
             self._store_round_number = self._round_number
-            context.actions.append(RecordEpoch(context.epoch))
+            context.actions.append(CheckLease())
 
     def _is_quorum(
-        self, memberships: tuple[Membership, ...], machines: Collection[MachineId], has_store: bool
+        self, memberships: tuple[Membership, ...], machines: Collection[MachineId]
     ) -> bool:
-        is_exclusive = self._context.term.is_exclusive or has_store
+        is_exclusive = self._context.term.is_exclusive or self.relies_on_lease
         return all(is_confirmation_quorum(m, machines, is_exclusive) for m in memberships)

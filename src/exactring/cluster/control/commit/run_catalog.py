@@ -2,8 +2,6 @@
 
 from collections.abc import Collection, Iterable
 
-from msgspec.structs import replace
-
 from exactring.cluster.consensus import adoption
 from exactring.cluster.consensus.head import Evidence, Report
 from exactring.cluster.control.context import Context
@@ -75,14 +73,15 @@ class RunCatalog:
         """Call it after a retirement."""
         self._checked_usable, self._accepts_unknown_saves = None, accepts_unknown_saves
 
-    def require_new_run_ids(self) -> None:
-        """The retired voters of the current run were also those of the adopted ones."""
-        runs = (replace(r, needs_new_run_id=True) if r.is_adopted else r for r in self.runs)
-        self._replace_runs(tuple(runs))
-
-    def list_unadopted_voters(self) -> list[MachineId]:
+    def list_absent_voters(self) -> list[MachineId]:
+        """Return the voters of unadopted runs whose disks no connected machine has."""
+        present = {machine.id.disk_id for machine in self._roster.machines.values()}
+        present.update(*(self._other_disk_ids.get(disk_id, ()) for disk_id in list(present)))
         runs = (run for run in self.runs if not run.is_adopted)
-        return [m for run in runs for members in (run.members, *run.predecessors) for m in members]
+        voters = (
+            m for run in runs for members in (run.members, *run.predecessors) for m in members
+        )
+        return [voter for voter in voters if voter.disk_id not in present]
 
     def has_unmoved_vote(self, machine: MachineId) -> bool:
         disk_ids = {machine.disk_id, *self._other_disk_ids.get(machine.disk_id, ())}
@@ -128,4 +127,6 @@ class RunCatalog:
 
     def _replace_runs(self, runs: tuple[RetainedRun, ...]) -> None:
         if runs != self.runs:
+            # An adoption of a later head needs a record of its own.
+            self._proposed_run_ids -= {run.run_id for run in runs if not run.is_adopted}
             self.runs, self.has_changed, self._checked_usable = runs, True, None

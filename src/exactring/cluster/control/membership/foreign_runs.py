@@ -33,6 +33,8 @@ class ForeignRuns:
         for entry in listed:
             self._record_listed_run(entry)
         self._run_id_sets.add(run_ids)
+        if state.published and state.published.settings_hash == self._settings_hash:
+            self._same_settings_run_ids.add(state.published.run_id)
         for run in runs:
             if run and run.run_id and run.settings_hash == self._settings_hash:
                 self._same_settings_run_ids.add(run.run_id)

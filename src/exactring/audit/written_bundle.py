@@ -1,0 +1,16 @@
+"""A finished job whose bundle is at --output, and whose backup remains to be completed."""
+
+import dataclasses
+
+from exactring.cluster.settings import Origin, RunSettings
+from exactring.saved_state.bundle import CHECKPOINTS_NAME, Bundle
+
+
+def resume_written_bundle(run: RunSettings, bundle: Bundle) -> RunSettings:
+    """Make the verified bundle run's origin, so that empty machines load it and train nothing."""
+    step = bundle.summary.step
+    manifests = {item.step: bundle.read_manifest(item.step) for item in bundle.summary.checkpoints}
+    manifest, directory = manifests.pop(step), bundle.directory / CHECKPOINTS_NAME
+    origin = Origin(step, manifest, directory, manifests, run_id=bundle.status.run_id)
+    entries = tuple(bundle.read_entries())
+    return dataclasses.replace(run, origin=origin, expected_ledger=entries, required_step=None)

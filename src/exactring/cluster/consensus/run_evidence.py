@@ -1,0 +1,115 @@
+"""What a coordinator process has learned of its job's runs. It outlasts terms and connections.
+
+The Leader adds what machines report. The server answers its requests for the two external
+witnesses, --backup and --output, each of which is unknown until it has been read.
+"""
+
+from collections.abc import Iterable
+from contextlib import suppress
+
+from exactring.storage.checksummed_json import decode_value, encode_value
+from exactring.storage.commit_record import CommitRecord, History, RetainedRun
+from exactring.system.decoding import DECODE_ERRORS
+
+
+class _RecordSet:
+    """Keeps only the records that no other one supersedes."""
+
+    def __init__(self) -> None:
+        self._records: dict[bytes, CommitRecord] = {}  # by their checksummed encoding
+
+    def list_records(self) -> list[CommitRecord]:
+        return list(self._records.values())
+
+    def add_record(self, record: CommitRecord) -> None:
+        if not any(_supersedes(kept, record) for kept in self._records.values()):
+            items = self._records.items()
+            self._records = {key: kept for key, kept in items if not _supersedes(record, kept)}
+            self._records[encode_value(record)] = record
+
+    def repair_records(self) -> None:
+        keys, self._records = list(self._records), {}
+        for key in keys:
+            with suppress(*DECODE_ERRORS):
+                self._records[key] = decode_value(key, CommitRecord)
+
+
+class RunEvidence:
+    def __init__(
+        self,
+        has_backup: bool = False,
+        resumes_backup: bool = False,
+        is_output_unknown: bool = False,
+    ) -> None:
+        self.has_backup = has_backup
+        self.resumes_backup = resumes_backup  # the run's origin is that same backup
+        self.is_output_unknown = is_output_unknown  # it may have the bundle of the finished job
+        self.reported_run_ids: dict[str, str | None] = {}  # of this job, by machine name
+        self.unreadable_runs: dict[str, tuple[str, ...]] = {}  # directory names, by machine name
+        self.listed_runs: list[RetainedRun] = []  # of this job, from the records of other runs
+        self.outdated_order: tuple[int, int] | None = None  # of a stored record known to be old
+        self.voter_record: CommitRecord | None = None  # to be written before the next read
+        self.request_count = self.answered_count = 0  # of the reads of the backup
+        self.backup_problem: str | None = None  # why the last attempt failed
+        self.needs_backup_history = False
+        self.has_tried_backup_history = False
+        self.lacks_backup_history = False  # the backup has answered, and has no intact step
+        self.backup_history: History | None = None
+        self._publications, self._proposals, self._backup = _RecordSet(), _RecordSet(), _RecordSet()
+        self._discarded_run_ids: set[str] = set()
+
+    @property
+    def is_backup_unknown(self) -> bool:
+        """No read of the backup that began after the last request has succeeded."""
+        return self.has_backup and self.answered_count < self.request_count
+
+    def start_term(self) -> None:
+        """A bit flip in a record must not outlast a term."""
+        for records in (self._publications, self._proposals, self._backup):
+            records.repair_records()
+        self.request_backup_read()
+
+    def request_backup_read(self, voter_record: CommitRecord | None = None) -> None:
+        self.request_count, self.voter_record = self.request_count + 1, voter_record
+
+    def add_backup_records(self, records: Iterable[CommitRecord], request_count: int) -> None:
+        """request_count is that at the start of the read."""
+        for record in records:
+            self._backup.add_record(record)
+        self.answered_count, self.backup_problem = request_count, None
+
+    def release_backup_history(self) -> None:
+        self.needs_backup_history = self.has_tried_backup_history = False
+        self.lacks_backup_history = False
+        self.backup_history = None
+
+    def add_record(self, record: CommitRecord, is_published: bool) -> None:
+        (self._publications if is_published else self._proposals).add_record(record)
+
+    def discard_run(self, run_id: str | None) -> None:
+        """Ignore run_id from now on: it is that of another job, or the operator has given it up."""
+        if run_id:
+            self._discarded_run_ids.add(run_id)
+
+    def list_publications(self) -> list[CommitRecord]:
+        return self._list_kept(self._publications)
+
+    def list_proposals(self) -> list[CommitRecord]:
+        """Return the stored records that may or may not have been published."""
+        return self._list_kept(self._proposals)
+
+    def list_backup_records(self) -> list[CommitRecord]:
+        return self._list_kept(self._backup)
+
+    def _list_kept(self, records: _RecordSet) -> list[CommitRecord]:
+        return [r for r in records.list_records() if r.run_id not in self._discarded_run_ids]
+
+
+def _supersedes(record: CommitRecord, other: CommitRecord) -> bool:
+    return (
+        record.run_id == other.run_id
+        and record.order >= other.order
+        and record.head_step >= other.head_step
+        and bool(record.unconfirmed) <= bool(other.unconfirmed)
+        and set(record.retired_disk_ids).issuperset(other.retired_disk_ids)
+    )

@@ -1,0 +1,55 @@
+"""The backup as the meeting point of leaders that share no voter (journal/skipped-voters.md).
+
+A leader that takes over without the last publication, or that does without voters, first writes its
+record to the backup, and then reads the backup. Of two such leaders, at least one sees the other.
+"""
+
+import math
+
+from exactring.cluster.consensus.skipped_voters import get_confirmed_order
+from exactring.cluster.control.context import Context
+from exactring.cluster.control.events import Resign
+from exactring.storage.commit_record import CommitRecord, History, Membership
+
+
+class BackupFence:
+    def __init__(self, context: Context, run_id: str, head: History | None) -> None:
+        self._context, self._evidence, self._run_id = context, context.term.evidence, run_id
+        self._head_order = get_confirmed_order(head.record) if head else (0, 0)
+        self._known_records = self._evidence.list_backup_records()
+        self._own_memberships: set[Membership] = set()
+        self._is_required = False
+        self._requested_order: tuple[int, int] | None = None
+        self._requested_at_s = math.inf
+
+    @property
+    def is_overdue(self) -> bool:
+        return self._context.now_s > self._requested_at_s + self._context.timeout_s
+
+    def require_record(self) -> None:
+        """The backup must have the next record that readers see."""
+        self._is_required, self._requested_order = self._evidence.has_backup, None
+
+    def may_publish(self, record: CommitRecord) -> bool:
+        """Call it for each record that its voters have stored, until it returns True."""
+        self._own_memberships.add(record.members)
+        if self._is_required and not record.unconfirmed:
+            if self._requested_order != record.order:
+                self._requested_order = record.order
+                self._requested_at_s = min(self._requested_at_s, self._context.now_s)
+                self._evidence.request_backup_read(record)
+            if self._evidence.is_backup_unknown:
+                return False
+            self._is_required, self._evidence.voter_record = False, None
+        self._requested_at_s = math.inf
+        return not self.resign_if_replaced()
+
+    def resign_if_replaced(self) -> bool:
+        """Resign and return True, if the backup has a new record of another leader."""
+        for record in self._evidence.list_backup_records():
+            is_own = record.epoch == self._context.epoch and record.members in self._own_memberships
+            is_later = record.run_id == self._run_id and record.order > self._head_order
+            if is_later and not is_own and record not in self._known_records:
+                self._context.actions.append(Resign("the backup has a record of another leader"))
+                return True
+        return False

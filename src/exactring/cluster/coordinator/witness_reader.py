@@ -1,0 +1,133 @@
+"""Reading --backup and --output into the RunEvidence of a coordinator, for as long as it takes."""
+
+import asyncio
+import time
+from collections.abc import Callable
+from contextlib import suppress
+from functools import partial
+from pathlib import Path
+from typing import TypeVar
+
+from exactring.cluster.consensus.run_evidence import RunEvidence
+from exactring.cluster.control.events import TICK_INTERVAL_S
+from exactring.cluster.control.leader import Leader
+from exactring.cluster.coordinator.backups import get_backup_path
+from exactring.cluster.settings import CoordinatorSettings
+from exactring.datasets.bundle_files import CHECKSUMS_NAME
+from exactring.errors import ExactringError, InputError, MismatchError
+from exactring.object_store.client import PreconditionError
+from exactring.storage.backups.store import BackupStore
+from exactring.storage.backups.voter_records import VoterRecords
+from exactring.storage.commit_record import CommitRecord, History
+from exactring.system.background import start_daemon_call
+
+FIRST_READ_TIMEOUT_S = 2.0  # half of the lease; the term then starts, and the read goes on
+READ_TIMEOUT_S = 120.0  # a network file system can block a call indefinitely
+HISTORY_TIMEOUT_S = 3600.0  # the backup's last step is checked by content
+RETRY_INTERVAL_S = 0.5
+
+Result = TypeVar("Result")
+
+
+class WitnessReader:
+    def __init__(self, settings: CoordinatorSettings) -> None:
+        run, output = settings.run, settings.output
+        self._run, self._settings_hash = run, run.hash_settings()
+        # `train` has all disks, so it needs no witness.
+        self._backup_path = None if run.expected_machines else get_backup_path(run)
+        self._output_path = output.directory if output and not output.is_written else None
+        self.evidence = RunEvidence(
+            has_backup=self._backup_path is not None,
+            resumes_backup=run.resumed_backup is not None
+            and run.resumed_backup == self._backup_path,
+            is_output_unknown=self._output_path is not None,
+        )
+
+    async def start_term(self) -> RunEvidence:
+        evidence, deadline_s = self.evidence, time.monotonic() + FIRST_READ_TIMEOUT_S
+        evidence.start_term()
+        while evidence.is_backup_unknown and time.monotonic() < deadline_s:
+            await asyncio.sleep(TICK_INTERVAL_S / 10)
+        return evidence
+
+    async def serve_requests(self, get_leader: Callable[[], Leader | None]) -> None:
+        calls = [self._check_output(self._output_path)] if self._output_path else []
+        if path := self._backup_path:
+            calls += self._serve_records(path, get_leader), self._serve_history(path)
+        await asyncio.gather(*calls)
+
+    async def _check_output(self, directory: Path) -> None:
+        """A bundle stays unknown, because the coordinator exits when it finds one."""
+        while True:
+            with suppress(OSError, ExactringError):
+                has_bundle = await _call_in_thread((directory / CHECKSUMS_NAME).is_file)
+                self.evidence.is_output_unknown = has_bundle
+                return
+            await asyncio.sleep(RETRY_INTERVAL_S)
+
+    async def _serve_records(self, path: Path, get_leader: Callable[[], Leader | None]) -> None:
+        """Also read every failure timeout while the leader lacks voters."""
+        evidence, due_at_s = self.evidence, 0.0
+        while True:
+            await asyncio.sleep(TICK_INTERVAL_S)
+            is_due = (
+                (leader := get_leader()) and leader.lacks_voters and time.monotonic() >= due_at_s
+            )
+            if not (is_due or evidence.is_backup_unknown):
+                continue
+            request_count = evidence.request_count
+            try:
+                records = await _call_in_thread(
+                    partial(self._read_records, path, evidence.voter_record)
+                )
+            except (OSError, ExactringError) as error:
+                evidence.backup_problem = str(error) or repr(error)
+                await asyncio.sleep(RETRY_INTERVAL_S)
+            else:
+                evidence.add_backup_records(records, request_count)
+                due_at_s = time.monotonic() + self._run.options.failure_timeout_s
+
+    async def _serve_history(self, path: Path) -> None:
+        evidence = self.evidence
+        while True:
+            await asyncio.sleep(RETRY_INTERVAL_S)
+            if not evidence.needs_backup_history or evidence.backup_history:
+                continue
+            history, is_unknown = None, False
+            try:
+                history = await _call_in_thread(partial(_read_history, path), HISTORY_TIMEOUT_S)
+            except (OSError, ExactringError):
+                is_unknown = True
+            if evidence.needs_backup_history:
+                evidence.backup_history, evidence.has_tried_backup_history = history, True
+                evidence.lacks_backup_history = history is None and not is_unknown
+            await asyncio.sleep(self._run.options.failure_timeout_s)
+
+    def _read_records(self, path: Path, voter_record: CommitRecord | None) -> list[CommitRecord]:
+        store, voter_records = BackupStore(path), VoterRecords(path)
+        if voter_record:
+            try:
+                store.claim_directory(self._run.job, may_be_outdated=True)
+            except PreconditionError:  # a leader has replaced a file meanwhile
+                raise
+            except InputError:  # no leader of this job writes to it, so it is no witness
+                pass
+            else:
+                voter_records.write_record(voter_record)
+        records = *(item.record for item in store.read_manifests()), *voter_records.read_records()
+        return [record for record in records if record.settings_hash == self._settings_hash]
+
+
+def _read_history(path: Path) -> History | None:
+    """Return None if the backup answers, and has no intact step."""
+    try:
+        return BackupStore(path).read_history()
+    except PreconditionError:  # a leader has replaced a file meanwhile
+        raise
+    except (InputError, MismatchError):
+        return None
+
+
+async def _call_in_thread(call: Callable[[], Result], timeout_s: float = READ_TIMEOUT_S) -> Result:
+    future = asyncio.wrap_future(start_daemon_call(call, "witness"))
+    return await asyncio.wait_for(future, timeout_s)
