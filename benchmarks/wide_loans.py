@@ -18,12 +18,14 @@ import time
 from collections.abc import Iterator
 from concurrent.futures import Executor, ProcessPoolExecutor
 from contextlib import contextmanager
+from pathlib import Path
 
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 
 from exactring.object_store import S3Path, parse_path
+from exactring.object_store.client import open_client
 from exactring.system.files import write_durably
 
 ERASURE_INTERVAL = 1000  # each run of this many rows has one erased row
@@ -150,12 +152,31 @@ def write_erasures(name: str, seed: int, row_count: int) -> None:
     write_content(name, "".join(f"{identifier}\n" for identifier in identifiers).encode())
 
 
+def build_storage_options(root: Path) -> dict[str, str]:
+    """Give deltalake the endpoint and the credentials of boto3, so that it looks for no others."""
+    if not isinstance(root, S3Path):
+        return {}
+    import boto3
+
+    with open_client(str(root)) as client:
+        options = {
+            "aws_endpoint_url": client.meta.endpoint_url,
+            "aws_region": client.meta.region_name,
+            "allow_http": "true",
+        }
+        if bundle := os.environ.get("AWS_CA_BUNDLE"):
+            options["certificate_path"] = bundle
+        if (credentials := boto3.Session().get_credentials()) is None:
+            return options | {"aws_skip_signature": "true"}
+        keys = credentials.get_frozen_credentials()
+    options |= {"aws_access_key_id": keys.access_key, "aws_secret_access_key": keys.secret_key}
+    return options | ({"aws_session_token": keys.token} if keys.token else {})
+
+
 def commit_table(location: str, files: list[tuple[str, int, int]]) -> None:
     """Make files the table's only ones. Each has a relative path, a size and a row count."""
     from deltalake import DeltaTable, Schema
     from deltalake.transaction import AddAction, create_table_with_add_actions
-
-    from exactring.ingest.sources.snapshots.delta import build_storage_options
 
     actions = [
         AddAction(name, size, {}, time.time_ns() // 10**6, True, json.dumps({"numRecords": count}))

@@ -26,7 +26,7 @@ In a store, one listing pins the objects' versions and shows which were vacuumed
 - **Files are ordered by path**, not by commit. Commit order would keep earlier indices after an append, but Delta records only each file's modification time, which
   depends on clocks and on races between writers. With paths, a table and a directory of its live files give one dataset.
 - **Delta's reader features are listed**, and any other is refused. That deltalake opens a table does not mean that our reader applies the feature.
-- **A Delta log in a store is read twice**, like any object without a hash. With one read, a byte that was altered in transit changed a partition value without an error.
+- **A Delta log in a store is read twice**, like any object without a hash. With one read, a byte that was altered in transit changed a partition value without an error. Our client now does that, and deltalake replays a local copy (`bugs/10.9-damaged-listing-of-a-delta-log.md`).
 - **Equality deletes are refused**, because pyiceberg cannot plan them. Applying them would also need a pass over the data before any row has an index.
 - **Iceberg's latest metadata is a guess** without its catalog. A table that was dropped and created again leaves a higher version than the live one, so the tables' UUIDs are compared.
   A lone file of a failed commit cannot be recognized, hence the warning.

@@ -207,7 +207,7 @@ def test_an_empty_object_with_a_directory_name_is_not_a_file(server, monkeypatch
         for key, size in sizes.items()
     ]
     monkeypatch.setattr(operations, "read_version", lambda name: versions[0])
-    monkeypatch.setattr(operations, "list_objects", lambda *_, **__: iter(versions[1:]))
+    monkeypatch.setattr(operations, "_request_listing", lambda *_, **__: iter(versions[1:]))
     path = parse_path(f"{URL}/a")
     assert path.is_dir() and not path.is_file()
     keys = [child.object_name.key for child in path.rglob("*") if child.is_file()]

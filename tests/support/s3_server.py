@@ -81,6 +81,9 @@ class _ProxyHandler(BaseHTTPRequestHandler):
             content = b"<html>Down for maintenance</html>"
             headers = {"Content-Type": "text/html", "Content-Length": len(content), "ETag": '"1"'}
             return self._send_response(200, headers, content)
+        if isinstance(fault, bytes):
+            headers = {"Content-Type": "application/json", "Content-Length": len(fault)}
+            return self._send_response(200, headers, fault)
         if fault == "empty_response":  # the connection closes after headers without a length
             self._send_response(200, {"Connection": "close"}, b"")
         elif fault != "drop_request":
@@ -127,8 +130,8 @@ class S3Server:
         self.throttle_interval = 0  # each request with a multiple of this number gets SlowDown
         self.allowed_prefix = ""  # as in a policy: other keys and listings are denied
         # From a Request to None, (HTTP status, error code), "drop_request", "drop_response",
-        # "truncate_body", "empty_response", "maintenance_page", or a function that alters the
-        # response's body.
+        # "truncate_body", "empty_response", "maintenance_page", the bytes of a gateway's JSON
+        # page, or a function that alters the response's body.
         self.inject_fault = lambda request: None
         self.requests = []
 

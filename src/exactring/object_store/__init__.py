@@ -5,13 +5,21 @@ from exactring.object_store.client import (
     RequestRefusedError,
     StoreUnavailableError,
 )
-from exactring.object_store.paths import S3Path, join_path, parse_path
+from exactring.object_store.paths import (
+    S3Path,
+    is_directory,
+    is_regular_file,
+    join_path,
+    parse_path,
+)
 
 __all__ = [
     "AccessDeniedError",
     "RequestRefusedError",
     "S3Path",
     "StoreUnavailableError",
+    "is_directory",
+    "is_regular_file",
     "join_path",
     "parse_path",
 ]

@@ -28,6 +28,7 @@ _FIRST_BACKOFF_S = 0.2
 # boto3 enlarges the parts of a file that would need more than 10,000, and streams them from disk.
 _PART_BYTES = 16 << 20
 _UPLOAD_THREAD_COUNT = 8
+_PAGE_SIZE = 1000
 _S3_ETAG = re.compile(r"[0-9a-fA-F]{32}(-\d+)?")  # a web server's has the file's time and size
 WRITER_KEY = "exactring-writer"
 
@@ -98,8 +99,10 @@ def _confirm_version(name: ObjectName, response: dict[str, Any]) -> ObjectVersio
 
 
 def _find_listed_version(name: ObjectName) -> ObjectVersion | None:
-    first = next(list_objects(name, page_size=1), None)
-    return first if isinstance(first, ObjectVersion) and first.name == name else None
+    for _ in range(2):  # a key that was damaged in transit must not count as absence
+        if (first := find_first_object(name)) is None or first.name == name:
+            return first
+    return None
 
 
 def _confirm_absence(name: ObjectName, limits: RequestLimits) -> ObjectVersion | None:
@@ -115,10 +118,35 @@ def _confirm_absence(name: ObjectName, limits: RequestLimits) -> ObjectVersion |
     return _confirm_version(name, response)
 
 
-def list_objects(
-    prefix: ObjectName, delimiter: str = "", page_size: int = 1000
+def find_first_object(prefix: ObjectName) -> ObjectVersion | None:
+    """Return the first object whose key starts with prefix.key, from one request."""
+    first = next(_request_listing(prefix, "", 1), None)
+    return first if isinstance(first, ObjectVersion) else None
+
+
+def list_objects(prefix: ObjectName, delimiter: str = "") -> list[ObjectVersion | ObjectName]:
+    """Return the objects whose key starts with prefix.key, and with a delimiter, the prefixes.
+
+    No hash covers a listing, so two must agree. If they differ, by damage in transit or because
+    of a writer, a third one decides those entries.
+    """
+
+    def request_entries() -> dict[ObjectName, ObjectVersion | ObjectName]:
+        items = _request_listing(prefix, delimiter, _PAGE_SIZE)
+        return {item.name if isinstance(item, ObjectVersion) else item: item for item in items}
+
+    if (entries := request_entries()) != (second := request_entries()):
+        entries = request_entries() | {
+            x: item for x, item in entries.items() if second.get(x) == item
+        }
+    for name in (item for item in entries if not item.key.startswith(prefix.key)):
+        raise StoreUnavailableError(f"the listing of {prefix} is damaged: it has {name}")
+    return list(entries.values())
+
+
+def _request_listing(
+    prefix: ObjectName, delimiter: str, page_size: int
 ) -> Iterator[ObjectVersion | ObjectName]:
-    """Yield the objects whose key starts with prefix.key, and with a delimiter, the prefixes."""
     options = {"Delimiter": delimiter} if delimiter else {}
     with open_client(str(prefix)) as client:
         for page in client.get_paginator("list_objects_v2").paginate(
@@ -155,6 +183,7 @@ def _request_range(version: ObjectVersion, offset: int, byte_count: int) -> byte
                     if "ContentRange" not in response:
                         _confirm_version(name, response)
                     raise PreconditionError(str(name))  # the store ignores If-Match
+                _check_total_size(version, response)
                 try:
                     content = bytes(response["Body"].read())
                     break
@@ -165,6 +194,17 @@ def _request_range(version: ObjectVersion, offset: int, byte_count: int) -> byte
     if len(content) != byte_count:
         raise StoreUnavailableError(f"{name} returned {len(content)} bytes for range {byte_range}")
     return content
+
+
+def _check_total_size(version: ObjectVersion, response: dict[str, Any]) -> None:
+    """With too small a size, a reader would miss the end of the object. 0 means any size."""
+    total = str(response.get("ContentRange", "")).rpartition("/")[2]
+    if version.st_size and total.isdecimal() and int(total) != version.st_size:
+        if not version.etag:
+            raise PreconditionError(str(version.name))
+        raise StoreUnavailableError(
+            f"{version.name} has {total} bytes in one response, but {version.st_size} in another"
+        )
 
 
 def read_confirmed_range(version: ObjectVersion, offset: int, byte_count: int) -> bytes:
@@ -223,9 +263,11 @@ def compute_etag(source: Path) -> str:
     return f"{hashlib.md5(b''.join(digests), usedforsecurity=False).hexdigest()}-{len(digests)}"
 
 
-def write_object(name: ObjectName, content: bytes) -> None:
+def write_object(
+    name: ObjectName, content: bytes, conditions: dict[str, str] | None = None
+) -> None:
     with open_client(str(name), WRITE_LIMITS) as client:
-        client.put_object(Bucket=name.bucket, Key=name.key, Body=content)
+        client.put_object(Bucket=name.bucket, Key=name.key, Body=content, **(conditions or {}))
 
 
 def copy_object(source: ObjectName, target: ObjectName) -> None:

@@ -4,15 +4,23 @@ import fnmatch
 import io
 import os
 import re
+import stat
 from collections.abc import Generator
+from contextlib import suppress
 from pathlib import Path, PosixPath
 from typing import Any, Self
 
 from exactring.errors import InputError
 from exactring.object_store import operations
-from exactring.object_store.client import AccessDeniedError, build_missing_error
+from exactring.object_store.client import (
+    MAX_ATTEMPT_COUNT,
+    AccessDeniedError,
+    PreconditionError,
+    build_missing_error,
+)
 from exactring.object_store.operations import ObjectName, ObjectVersion
 from exactring.object_store.reader import ObjectReader
+from exactring.system.files import find_file
 
 _SCHEME = "s3:"
 _URL_SCHEME_PATTERN = re.compile(r"[A-Za-z][A-Za-z0-9+.-]*:")
@@ -40,6 +48,26 @@ def join_path(directory: Path, name: str) -> Path:
     """Return the path that name stands for in a file of directory."""
     path = parse_path(name)
     return path if path.is_absolute() else directory / path
+
+
+def is_directory(path: Path) -> bool:
+    """Like Path.is_dir, but any error other than the absence of path is raised."""
+    if isinstance(path, S3Path):
+        return path.is_dir()
+    return (status := find_file(path)) is not None and stat.S_ISDIR(status.st_mode)
+
+
+def is_regular_file(path: Path) -> bool:
+    """Like Path.is_file, but any error other than the absence of path is raised."""
+    if isinstance(path, S3Path):
+        return path.is_file()
+    return (status := find_file(path)) is not None and stat.S_ISREG(status.st_mode)
+
+
+def is_special_file(path: Path) -> bool:
+    """Return whether path exists, and is neither a regular file nor a directory."""
+    status = None if isinstance(path, S3Path) else find_file(path)
+    return status is not None and not (stat.S_ISREG(status.st_mode) or stat.S_ISDIR(status.st_mode))
 
 
 class S3Path(PosixPath):
@@ -148,6 +176,10 @@ class S3Path(PosixPath):
         return file if mode == "rb" else io.TextIOWrapper(file, *arguments, **options)
 
     def read_bytes(self) -> bytes:
+        """A path that is not pinned gives one whole version, also while a writer replaces it."""
+        for _ in range(0 if self._pinned_version else MAX_ATTEMPT_COUNT - 1):
+            with suppress(PreconditionError), self.open("rb") as file:
+                return bytes(file.read())
         with self.open("rb") as file:
             return bytes(file.read())
 
@@ -175,7 +207,7 @@ class S3Path(PosixPath):
     def _has_children(self) -> bool:
         if self._pinned_version or self._is_listed_directory:
             return self._is_listed_directory
-        first = next(operations.list_objects(self._get_prefix(), page_size=1), None)
+        first = operations.find_first_object(self._get_prefix())
         return first is not None or not self.object_name.key
 
     def _build_pinned_path(self, version: ObjectVersion) -> Self:

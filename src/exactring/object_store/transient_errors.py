@@ -23,6 +23,25 @@ def is_transient_error(error: BaseException) -> bool:
     return error.__cause__ is not None and is_transient_error(error.__cause__)
 
 
+def is_failed_read(error: BaseException) -> bool:
+    """Return whether a system call or request has failed. Arrow's corrupt data has no errno."""
+    if isinstance(error, StoreUnavailableError) or getattr(error, "errno", None) is not None:
+        return True
+    return error.__cause__ is not None and is_failed_read(error.__cause__)
+
+
+@contextmanager
+def suppress_content_errors(subject: str, *error_types: type[Exception]) -> Iterator[None]:
+    """For a check whose file is read again later: only invalid content would show there too."""
+    try:
+        yield
+    except error_types as error:
+        if is_failed_read(error):
+            if isinstance(error, ExactringError):
+                raise
+            raise InputError(f"cannot read {subject}: {error}") from error
+
+
 @contextmanager
 def reclassify_disk_faults() -> Iterator[None]:
     """A failed, full or read-only disk is no usage error, so that systemd restarts the service."""

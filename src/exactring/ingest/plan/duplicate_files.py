@@ -34,6 +34,7 @@ from exactring.ingest.sources.listing import Source
 from exactring.ingest.sources.request import ReadRequest
 from exactring.ingest.values.dates import list_date_formats, parse_dates
 from exactring.ingest.values.text import has_date_type
+from exactring.object_store.transient_errors import is_failed_read, suppress_content_errors
 
 _HEAD_BYTES, _READ_BYTES = 1 << 16, 8 << 20
 _HEAD_ROW_COUNT = 1024
@@ -101,9 +102,9 @@ def _find_equal_bytes(
 
 
 def _hash_content(dialect: Dialect, reads_all: bool, source: Source) -> bytes | None:
-    """Return None for an unreadable file, whose reader will name the cause."""
+    """Return None for a file with invalid content, whose reader will name the cause."""
     with (
-        contextlib.suppress(UnicodeError, *READ_ERRORS),
+        suppress_content_errors(source.name, UnicodeError, *READ_ERRORS),
         open_as_utf8(source, dialect) if source.format == "csv" else source.path.open("rb") as file,
     ):
         digest = hashlib.sha256(file.read(_HEAD_BYTES))
@@ -163,7 +164,7 @@ def _hash_values(
 ) -> _ValueHashes:
     """Hash the label and the columns names.
 
-    Return no columns for an unreadable file, whose reader will name the cause.
+    Return no columns for a file with invalid content, whose reader will name the cause.
     """
     hashers: dict[str, CellHasher] = defaultdict(CellHasher)
     row_count, all_names = 0, set[str]()
@@ -177,7 +178,9 @@ def _hash_values(
                 hashers[name].add_cells(_round_to_float16(cells) if is_float16 else cells)
             if (row_count := row_count + rows.row_count) == max_row_count:
                 break
-    except InputError:
+    except InputError as error:
+        if is_failed_read(error):
+            raise
         return _ValueHashes(0, {}, set())
     columns = {name: (x.compute_hash(), x.compute_digits_hash()) for name, x in hashers.items()}
     return _ValueHashes(row_count, columns, all_names)
@@ -208,7 +211,10 @@ def _serialize_column(column: Column) -> SerializedCells:
 
 def _list_float16_names(source: Source) -> list[str]:
     if source.format == "parquet":
-        with contextlib.suppress(OSError, pa.ArrowException), source.path.open("rb") as file:
+        with (
+            suppress_content_errors(source.name, OSError, pa.ArrowException),
+            source.path.open("rb") as file,
+        ):
             return [normalize_name(x.name) for x in pq.read_schema(file) if x.type == pa.float16()]
     return []
 

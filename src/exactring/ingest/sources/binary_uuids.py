@@ -11,6 +11,7 @@ from exactring.ingest.options import normalize_name
 from exactring.ingest.sources.arrow_types import apply_logical_type, is_byte_type
 from exactring.ingest.sources.chunk import Chunk
 from exactring.ingest.sources.source import Source
+from exactring.object_store.transient_errors import suppress_content_errors
 
 _UUID_BYTES = 16
 
@@ -19,11 +20,12 @@ def list_byte_columns(source: Source) -> list[str]:
     """Return the normalized names of the columns of plain bytes in a readable Parquet file."""
     if source.format != "parquet":
         return []
-    try:
-        with source.open_file(buffering=0) as file:
-            return [normalize_name(x.name) for x in pq.read_schema(file) if is_byte_type(x.type)]
-    except (OSError, UnicodeError, pa.ArrowException):  # its reader reports that
-        return []
+    with (
+        suppress_content_errors(source.name, OSError, UnicodeError, pa.ArrowException),
+        source.open_file(buffering=0) as file,
+    ):
+        return [normalize_name(x.name) for x in pq.read_schema(file) if is_byte_type(x.type)]
+    return []
 
 
 def load_uuid_chunk(load_chunk: Callable[[], Chunk], text_names: Collection[str]) -> Chunk:

@@ -10,8 +10,8 @@ from urllib.parse import unquote
 import msgspec
 
 from exactring.errors import InputError
-from exactring.ingest.sources.table_formats import Listings
-from exactring.object_store import AccessDeniedError
+from exactring.ingest.sources.table_formats import Listings, list_children
+from exactring.object_store import AccessDeniedError, is_directory
 from exactring.system.decoding import DECODE_ERRORS
 
 _SPARK_LOG_NAME = "_spark_metadata"
@@ -102,10 +102,8 @@ class CommitLogs:
     def _check_batch_job(self, root: Path) -> None:
         """Hadoop's committer moves files into root one by one, and then deletes _temporary."""
         staging = root / _HADOOP_STAGING_NAME
-        if root in self._listings and staging not in self._listings[root]:
-            return
         try:
-            if not any(staging.glob("[0-9]*")):  # a directory for each attempt of a job
+            if not list_children(staging, "[0-9]*", self._listings):  # one for each attempt
                 return
         except AccessDeniedError:  # root is outside the prefix that the policy allows
             return
@@ -116,8 +114,9 @@ class CommitLogs:
         directory = root / _SPARK_LOG_NAME
         if root in self._listings and directory not in self._listings[root]:
             return None
-        paths = list(directory.glob("*"))
-        if not paths and not directory.is_dir():
+        if not (paths := list_children(directory, "*", self._listings)) and not (
+            directory in self._listings or is_directory(directory)
+        ):
             return None
         matches = ((_SPARK_BATCH_NAME.fullmatch(path.name), path) for path in paths)
         batches = sorted((int(match[1]), path) for match, path in matches if match)

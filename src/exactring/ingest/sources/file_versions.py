@@ -3,8 +3,10 @@
 from dataclasses import dataclass
 from pathlib import Path
 
+from exactring.errors import InputError
 from exactring.object_store import S3Path, parse_path
 from exactring.object_store.operations import ObjectVersion
+from exactring.system.files import find_file
 
 
 @dataclass(frozen=True)
@@ -21,8 +23,10 @@ def read_file_version(path: Path) -> FileVersion:
     if isinstance(path, S3Path):
         return PinnedObject(path.stat())
     try:
-        status = path.stat()
-    except OSError:  # the reader reports the cause
+        status = find_file(path)
+    except OSError as error:
+        raise InputError(f"cannot read {path}: {error}") from error
+    if status is None:  # the reader reports that
         return 0, 0, 0
     return status.st_ino, status.st_size, status.st_mtime_ns
 

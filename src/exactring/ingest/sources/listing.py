@@ -28,7 +28,8 @@ from exactring.ingest.sources.source_reader import (
     identify_format,
 )
 from exactring.ingest.sources.table_formats import check_table_formats
-from exactring.object_store import S3Path, parse_path
+from exactring.object_store import S3Path, is_directory, is_regular_file, parse_path
+from exactring.object_store.paths import is_special_file
 
 __all__ = ["Inputs", "Source", "Warn", "list_sources"]
 
@@ -151,10 +152,10 @@ def _has_unsupported_format(path: Path) -> bool:
 
 def _list_files(path: Path, warn: Warn, accepts_any_file: bool = False) -> list[Source]:
     listings: dict[Path, list[Path]] = {}
-    if is_directory := path.is_dir():
+    if has_children := is_directory(path):
         listings = _list_objects(path) if isinstance(path, S3Path) else {}
         root, files = path, list(_walk_directory(path, (), listings))
-    elif path.exists() and not path.is_file():
+    elif is_special_file(path):
         raise InputError(f"{path} is not a regular file, and inputs are read more than once")
     elif _has_unsupported_format(path) and not accepts_any_file:
         raise InputError(f"{path} has an unsupported format; save it as Parquet or CSV")
@@ -167,7 +168,7 @@ def _list_files(path: Path, warn: Warn, accepts_any_file: bool = False) -> list[
             warn(f"{file} is skipped: {cause}")
             continue
         file_format = identify_format(file, file.name)
-        if file_format or not is_directory or (accepts_any_file and file.is_file()):
+        if file_format or not has_children or (accepts_any_file and is_regular_file(file)):
             inner = _parse_partition_values(file.parts[len(root.parts) : -1])
             file_format, version = file_format or DEFAULT_FORMAT, read_file_version(file)
             partitions = outer | inner, outer.keys() - inner
@@ -176,7 +177,7 @@ def _list_files(path: Path, warn: Warn, accepts_any_file: bool = False) -> list[
             warn(f"{file} is skipped: it is not Parquet, and is not named *.csv or *.tsv")
     if accepts_any_file:
         return sources
-    if is_directory and not sources:
+    if has_children and not sources:
         raise InputError(f"directory {path} has no Parquet or CSV file that is committed")
     check_table_formats([item.path for item in sources if item.format == "parquet"], listings)
     return sources
@@ -202,9 +203,9 @@ def _walk_directory(
     for path in sorted(children, key=lambda child: build_natural_key(child.name)):
         is_hidden = path.name.startswith("_") and "=" not in path.name
         has_table_name = find_named_format(path.name)
-        if path.name.startswith(".") or (is_hidden and (not has_table_name or path.is_dir())):
+        if path.name.startswith(".") or (is_hidden and (not has_table_name or is_directory(path))):
             continue
-        if path.is_dir():
+        if is_directory(path):
             yield from _walk_directory(path, (*ancestors, directory.resolve()), listings)
         else:
             yield path

@@ -17,7 +17,7 @@ from exactring.ingest.sources.layout import ByteRange, FileLayout, Span
 from exactring.ingest.sources.request import ReadRequest
 from exactring.ingest.sources.snapshots import reader as snapshot_reader
 from exactring.ingest.sources.source import Source
-from exactring.object_store import S3Path
+from exactring.object_store.paths import is_regular_file, is_special_file
 
 
 class SourceReader(NamedTuple):
@@ -73,9 +73,8 @@ def identify_format(path: Path, name: str) -> str | None:
     """Return the format of the file at path by name, or else by its first bytes."""
     if file_format := find_named_format(name):
         # A named pipe would block a reader that seeks.
-        is_seekable = isinstance(path, S3Path) or not path.exists() or path.is_file()
-        return file_format if is_seekable or not READERS[file_format].is_columnar else None
-    if not path.is_file():
+        return None if READERS[file_format].is_columnar and is_special_file(path) else file_format
+    if not is_regular_file(path):
         return None
     with path.open("rb", buffering=0) as file:
         head = file.read(_MAX_MAGIC_BYTES)

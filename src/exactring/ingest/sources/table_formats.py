@@ -1,6 +1,8 @@
 """Refusing the data files of a table format, of which only its metadata knows the live rows."""
 
+import fnmatch
 import re
+from collections import defaultdict
 from collections.abc import Mapping, Sequence
 from pathlib import Path
 from typing import NamedTuple
@@ -11,6 +13,8 @@ import pyarrow.parquet as pq
 from exactring.errors import InputError
 from exactring.ingest.sources.snapshots.tables import DELTA, ICEBERG
 from exactring.object_store import AccessDeniedError
+from exactring.object_store.transient_errors import suppress_content_errors
+from exactring.system.files import list_directory
 
 Listings = Mapping[Path, Sequence[Path]]  # the children of the directories that were listed
 
@@ -23,7 +27,7 @@ class _TableFormat(NamedTuple):
 
 
 _FORMATS = (
-    _TableFormat(*DELTA[1:4], r"([^/]+=[^/]*/|\w\w/)+part-\d{5}-[^/]+"),
+    _TableFormat(*DELTA[1:4], r"([^/]+=[^/]*/|\w\w/)*part-\d{5}-[^/]+"),
     _TableFormat("Hudi", ".hoodie", "*", r".+_\d+-\d+-\d+_\d{14,}\.parquet"),
     _TableFormat(*ICEBERG[1:4], r"data/(.+/)?\d{5}-\d+-[^/]+"),
     _TableFormat("Paimon", "snapshot", "snapshot-*", r"(.+/)?bucket-\d+/data-[^/]+"),
@@ -42,29 +46,38 @@ def check_table_formats(paths: Sequence[Path], listings: Listings) -> None:
     for path in paths:
         if _DUCKLAKE_FILE.fullmatch(path.resolve().name):
             raise _build_table_error(path, "DuckLake", path.resolve().parent)
-    directories = {
-        directory: (file, path)
-        for path in paths
-        for file in (path.parent.resolve() / path.name, path.resolve())
-        for directory in file.parents
-    }
-    for directory, (file, path) in directories.items():
+    directories = defaultdict[Path, dict[Path, Path]](dict)  # the resolved files below each
+    for path in paths:
+        for file in {path.parent.resolve() / path.name, path.resolve()}:
+            for directory in file.parents:
+                directories[directory][file] = path
+    for directory, files in directories.items():
+        *_, path = files.values()
         if _HIVE_DIRECTORY.fullmatch(directory.name):
             raise _build_table_error(path, "transactional Hive", directory.parent)
         for table_format in _FORMATS:
             metadata = directory / table_format.metadata_directory
-            if directory in listings and metadata not in listings[directory]:
-                continue
             try:
-                if any(metadata.glob(table_format.metadata_pattern)):
+                if list_children(metadata, table_format.metadata_pattern, listings):
                     raise _build_table_error(path, table_format.name, directory)
-            except AccessDeniedError as error:
-                if _is_possible_data_file(table_format, file.relative_to(directory), path):
+            except (AccessDeniedError, PermissionError) as error:
+                # A local directory exists, and unlike "metadata", such a name has one purpose.
+                is_local = isinstance(error, PermissionError)
+                is_table = is_local and table_format.metadata_pattern == "*"
+                if is_table or _has_possible_data_file(table_format, directory, files):
                     raise InputError(
                         f"{path} may belong to the {table_format.name} table {directory}, whose "
-                        f"files include deleted rows; allow s3:ListBucket for {metadata}/, so "
-                        "that this can be checked"
+                        f"files include deleted rows; allow "
+                        f"{'listing' if is_local else 's3:ListBucket for'} {metadata}/, so that "
+                        "this can be checked"
                     ) from error
+
+
+def list_children(directory: Path, pattern: str, listings: Listings) -> list[Path]:
+    """Like list_directory, but without a request if listings has the parent of directory."""
+    if directory.parent not in listings:
+        return list_directory(directory, pattern)
+    return [x for x in listings.get(directory, ()) if fnmatch.fnmatchcase(x.name, pattern)]
 
 
 def _build_table_error(path: Path, format_name: str, root: Path) -> InputError:
@@ -80,18 +93,22 @@ def _build_table_error(path: Path, format_name: str, root: Path) -> InputError:
     )
 
 
-def _is_possible_data_file(table_format: _TableFormat, relative_path: Path, path: Path) -> bool:
-    if re.fullmatch(table_format.data_pattern, relative_path.as_posix()):
+def _has_possible_data_file(
+    table_format: _TableFormat, root: Path, files: Mapping[Path, Path]
+) -> bool:
+    """files has the input's path of each resolved file below root."""
+    names = {"/".join(file.parts[len(root.parts) :]): path for file, path in files.items()}
+    if any(re.fullmatch(table_format.data_pattern, name) for name in names):
         return True
     # Iceberg's writers name their files in many ways, but all must give each column an ID.
-    is_in_data_directory = table_format.name == "Iceberg" and relative_path.parts[0] == "data"
-    return is_in_data_directory and _has_field_ids(path)
+    paths = [path for name, path in names.items() if name.startswith("data/")]
+    return table_format.name == "Iceberg" and any(map(_has_field_ids, paths[-1:]))
 
 
 def _has_field_ids(path: Path) -> bool:
-    try:
-        with path.open("rb", buffering=0) as file:
-            schema = pq.read_schema(file)
-    except pa.ArrowException:  # the reader reports the cause
-        return False
-    return all(b"PARQUET:field_id" in (field.metadata or {}) for field in schema)
+    with (
+        suppress_content_errors(str(path), OSError, pa.ArrowException),
+        path.open("rb", buffering=0) as file,
+    ):
+        return all(b"PARQUET:field_id" in (field.metadata or {}) for field in pq.read_schema(file))
+    return False

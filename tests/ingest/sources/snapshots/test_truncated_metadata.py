@@ -2,12 +2,14 @@
 
 import json
 import zlib
+from contextlib import suppress
 from datetime import timedelta
 
 import pytest
 from deltalake import DeltaTable, write_deltalake
 
 from exactring.errors import InputError
+from exactring.ingest.sources.listing import list_sources
 from exactring.ingest.sources.snapshots.values import parse_uri
 from tests.support.ingest.snapshots import (
     add_deletion_vector,
@@ -135,14 +137,17 @@ def test_incomplete_checkpoint_does_not_replace_a_commit(root):
     assert_truncations_refused(root, get_commit_path(root, 1), "but its metric num_")
 
 
-def test_truncated_log_compaction_file_is_refused_or_has_all_rows(root):
+def test_truncated_log_compaction_file_changes_no_row(root):
     for start in 0, 10, 20:
         write_deltalake(root, build_loans(start, start + 10), mode="append")
     table = DeltaTable(root)
     table.delete("id = 3 or id = 13")
+    expected = read_rows(root)
+    assert len(expected) == 28
     table.compact_logs(1, 3)
     (path,) = root.glob("_delta_log/*.compacted.json")
-    assert_truncations_refused_or_harmless(root, path, None)
+    for _ in truncate_lines(path):
+        assert read_rows(root) == expected
 
 
 def test_truncated_json_checkpoint_is_refused(root):
@@ -179,3 +184,85 @@ def test_truncated_iceberg_manifest_or_list_is_refused(root, index):
         path.write_bytes(content[:size])
         with pytest.raises(InputError, match="cannot read the Iceberg table"):
             read_rows(root)
+
+
+def test_log_compaction_file_restores_no_deleted_row(root):
+    write_deltalake(root, build_loans(0, 20), partition_by=["secured"])
+    table = DeltaTable(root)
+    table.delete("secured")
+    table.restore(0)
+    table.delete("secured")
+    expected = read_rows(root)
+    table.compact_logs(1, 3)
+    assert read_rows(root) == expected
+
+
+def read_commit(root, version):
+    return [json.loads(line) for line in get_commit_path(root, version).read_text().splitlines()]
+
+
+def test_commit_of_a_writer_that_puts_its_commit_info_last_is_refused(root):
+    write_deltalake(root, build_loans(0, 40), partition_by=["secured"])
+    DeltaTable(root).delete("id % 7 = 0")
+    for version in 0, 1:
+        info, *actions = read_commit(root, version)
+        write_commit(root, version, *actions, info)
+    assert_truncations_refused(root, get_commit_path(root, 1), "lacks the commitInfo")
+
+
+@pytest.mark.parametrize("partition_by", [[], ["secured"]])
+def test_overwrite_without_a_count_of_removed_files_is_refused(root, partition_by):
+    for start in 0, 40:
+        write_deltalake(
+            root, build_loans(start, start + 40), mode="append", partition_by=partition_by
+        )
+    write_deltalake(root, build_loans(80, 120), mode="overwrite")
+    info, *actions = read_commit(root, 2)
+    actions.sort(key=lambda action: "remove" in action)  # as Spark orders them
+    add_count = sum("add" in action for action in actions)
+    info["commitInfo"] |= {"readVersion": 1, "operationMetrics": {"numFiles": str(add_count)}}
+    write_commit(root, 2, info, *actions)
+    assert_truncations_refused(root, get_commit_path(root, 2), "numFiles|has no remove action")
+
+    info["commitInfo"]["readVersion"] = 0  # version 1 is then a concurrent append, and stays
+    kept_names = {action["add"]["path"] for action in read_commit(root, 1) if "add" in action}
+    actions = [x for x in actions if x.get("remove", {}).get("path") not in kept_names]
+    write_commit(root, 2, info, *actions)
+    assert sorted(read_rows(root)["id"].to_pylist()) == list(range(40, 120))
+
+
+def test_commit_that_lacks_the_action_of_its_operation_is_refused(root):
+    write_deltalake(root, build_loans(0, 40))
+    DeltaTable(root).delete("id = 3")
+    _, *actions = read_commit(root, 1)
+    actions.sort(key=lambda action: "remove" in action)
+    write_commit(root, 1, {"commitInfo": {"operation": "DELETE"}}, actions[0])
+    with pytest.raises(InputError, match="operation DELETE, but no remove action"):
+        read_rows(root)
+    write_commit(root, 1, {"commitInfo": {"operation": "RENAME COLUMN"}})
+    with pytest.raises(InputError, match="no metaData action for its operation RENAME COLUMN"):
+        read_rows(root)
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="the truncated file is byte for byte a valid commit that deletes one partition",
+)
+def test_truncated_commit_without_metrics_or_checksums_restores_no_row(root):
+    write_deltalake(root, build_loans(0, 40), partition_by=["secured"])
+    removes = [{"remove": x | {"deletionTimestamp": 1}} for x in list_delta_actions(root, "add")]
+    write_commit(root, 1, *removes)
+    for _ in truncate_lines(get_commit_path(root, 1)):
+        with suppress(InputError):
+            assert not list_sources(root, print)
+
+
+def test_empty_checkpoint_does_not_hide_an_empty_commit(root):
+    write_deltalake(root, build_loans(0, 10))
+    (table := DeltaTable(root)).delete("id = 3")
+    table.create_checkpoint()
+    for path in *root.glob(f"_delta_log/{1:020}.*"), root / "_delta_log/_last_checkpoint":
+        path.write_bytes(b"")
+    with pytest.raises(InputError, match=r"1\.json has 0 bytes"):
+        read_rows(root)

@@ -1,19 +1,25 @@
 """The files of a version of a Delta Lake table. deltalake replays the log."""
 
 import base64
-import os
+import functools
+import json
+import shutil
 import string
+import tempfile
 import uuid
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
-from urllib.parse import quote, unquote, urlsplit
+from urllib.parse import unquote, urlsplit
 
 import pyarrow as pa
+import pyarrow.compute as pc
 from deltalake import DeltaTable
 from deltalake.exceptions import DeltaError
 
-from exactring.ingest.sources.snapshots.delta_log import check_log
+from exactring.ingest.sources.arrow_types import has_text_type
+from exactring.ingest.sources.snapshots.delta_copy import LOG_NAME, DeltaLog
+from exactring.ingest.sources.snapshots.delta_log import check_log, has_deletion_vectors
 from exactring.ingest.sources.snapshots.values import (
     DataFile,
     Deletions,
@@ -24,8 +30,6 @@ from exactring.ingest.sources.snapshots.values import (
     encode_constants,
     parse_uri,
 )
-from exactring.object_store import S3Path, StoreUnavailableError
-from exactring.object_store.client import MAX_ATTEMPT_COUNT, open_client
 
 # Any other feature may change which rows are live, or how their cells are read.
 _READER_FEATURES = {
@@ -37,55 +41,50 @@ _Z85_TO_BASE85 = str.maketrans(
     string.ascii_uppercase + string.ascii_lowercase + "!#$%&()*+-;<=>?@^_`{|}~",
 )
 _ENCODED_UUID_LENGTH = 20
+_PHYSICAL_NAME_KEY = b"delta.columnMapping.physicalName"
 
 
 def list_data_files(root: Path, choice: SnapshotChoice, _warn: object) -> list[DataFile]:
-    """deltalake does not notice damage in transit, so two reads of a store must agree."""
-    if not isinstance(root, S3Path):
-        return list(_read_log(root, choice))
-    outcomes: list[object] = []
-    for _ in range(MAX_ATTEMPT_COUNT):
+    log = DeltaLog(root)
+    if choice.snapshot_id is not None:
+        return read_version(log, choice.snapshot_id)
+    log.check_latest_version()
+    return read_version(log, log.latest_version)
+
+
+def read_version(log: DeltaLog, version: int) -> list[DataFile]:
+    with tempfile.TemporaryDirectory(prefix="exactring-") as name:
+        copy = Path(name).resolve()
         try:
-            if (files := sorted(_read_log(root, choice), key=lambda x: x.path)) in outcomes:
-                return files
-        except (DeltaError, ValueError, KeyError) as error:
-            if str(error) in outcomes:
-                raise
-            outcomes.append(str(error))
-            continue
-        outcomes.append(files)
-        if files:  # a writer may commit meanwhile
-            choice = SnapshotChoice(int(files[0].snapshot_file.snapshot.snapshot_id))
-    raise StoreUnavailableError(f"{MAX_ATTEMPT_COUNT} downloads of the log of {root} all differ")
+            log.copy_files(version, copy)
+            return list(_replay_copy(log, version, copy))
+        except (DeltaError, ValueError) as error:
+            message = str(error).replace(copy.as_uri(), str(copy))
+            raise ValueError(message.replace(str(copy), str(log.root))) from None
 
 
-def _read_log(root: Path, choice: SnapshotChoice) -> Iterator[DataFile]:
-    try:
-        uri = quote(str(root), ":/") if isinstance(root, S3Path) else root.resolve().as_uri()
-        table = DeltaTable(uri, choice.snapshot_id, build_storage_options(root))
-        if features := sorted({*(table.protocol().reader_features or ())} - _READER_FEATURES):
-            raise ValueError(f"its reader features {features} are not supported")
-        actions = pa.table(table.get_add_actions())
-    except OSError as error:
-        if not isinstance(root, S3Path) or isinstance(error, FileNotFoundError):
-            raise
-        raise StoreUnavailableError(f"a request for the log of {root} failed: {error}") from error
-    if choice.snapshot_id not in (None, table.version()):
-        raise ValueError(f"its latest version is {table.version()}")
+def _replay_copy(log: DeltaLog, version: int, copy: Path) -> Iterator[DataFile]:
+    table = DeltaTable(copy.as_uri(), version)
+    if features := sorted({*(table.protocol().reader_features or ())} - _READER_FEATURES):
+        raise ValueError(f"its reader features {features} are not supported")
+    fields, has_vectors = pa.schema(_list_fields(table)), has_deletion_vectors(copy)
 
-    def read_actions(version: int) -> pa.Table:
-        if version == table.version():
-            return actions
-        return pa.table(DeltaTable(uri, version, build_storage_options(root)).get_add_actions())
+    @functools.cache
+    def read_actions(item: int) -> pa.Table:
+        earlier = table if item == version else DeltaTable(copy.as_uri(), item)
+        return _read_add_actions(earlier, copy, has_vectors)
 
-    check_log(root, table.version(), read_actions)
-    schema = bytes(pa.schema(_list_fields(table)).serialize())
-    snapshot = Snapshot("delta", str(root), str(table.version()), None, schema)
+    check_log(log, version, copy, read_actions)
+    actions, root = read_actions(version), log.root
+    snapshot = Snapshot("delta", str(root), str(version), None, bytes(fields.serialize()))
     names = {"path", "size_bytes", "deletion_vector"}.intersection(actions.column_names)
     partitions = {}
     if table.metadata().partition_columns and actions.num_rows:
         values = actions["partition"].combine_chunks()
-        partitions = {name: values.field(name) for name in table.metadata().partition_columns}
+        partitions = {
+            name: _parse_widened_values(values.field(name), fields.field(name).type)
+            for name in table.metadata().partition_columns
+        }
     for index, action in enumerate(actions.select(sorted(names)).to_pylist()):
         constants = encode_constants({name: x.take([index]) for name, x in partitions.items()})
         vector = action.get("deletion_vector")
@@ -94,37 +93,67 @@ def _read_log(root: Path, choice: SnapshotChoice) -> Iterator[DataFile]:
         yield DataFile(_resolve_uri(root, action["path"]), action["size_bytes"], file)
 
 
-def build_storage_options(root: Path) -> dict[str, str]:
-    """Give deltalake the endpoint and the credentials of boto3, so that it looks for no others."""
-    if not isinstance(root, S3Path):
-        return {}
-    import boto3
+def _read_add_actions(table: DeltaTable, copy: Path, has_vectors: bool) -> pa.Table:
+    """Where deltalake would omit or refuse values, a further commit in a copy makes it return them.
 
-    with open_client(str(root)) as client:
-        options = {
-            "aws_endpoint_url": client.meta.endpoint_url,
-            "aws_region": client.meta.region_name,
-            "allow_http": "true",
-        }
-        if bundle := os.environ.get("AWS_CA_BUNDLE"):
-            options["certificate_path"] = bundle
-        if (credentials := boto3.Session().get_credentials()) is None:
-            return options | {"aws_skip_signature": "true"}
-        keys = credentials.get_frozen_credentials()
-    options |= {"aws_access_key_id": keys.access_key, "aws_secret_access_key": keys.secret_key}
-    return options | ({"aws_session_token": keys.token} if keys.token else {})
+    It omits the deletion vectors unless the protocol lists them. It refuses the partition values
+    that were written before their column was widened, so those are read as text.
+    """
+    metadata, schema, actions = table.metadata(), json.loads(table.schema().to_json()), []
+    features = {*(table.protocol().reader_features or ())}
+    if has_vectors and "deletionVectors" not in features:
+        features |= {"deletionVectors", *["columnMapping"] * _has_column_mapping(table)}
+        protocol: dict[str, object] = {"minReaderVersion": 3, "minWriterVersion": 7}
+        protocol |= dict.fromkeys(("readerFeatures", "writerFeatures"), sorted(features))
+        actions.append({"protocol": protocol})
+    widened = [
+        field
+        for field in schema["fields"]
+        if field["name"] in metadata.partition_columns
+        and "delta.typeChanges" in field["metadata"]
+        and field["type"].startswith(("decimal", "timestamp_ntz"))
+    ]
+    for field in widened:
+        field["type"] = "string"
+        del field["metadata"]["delta.typeChanges"]
+    if widened:
+        action = {"id": metadata.id, "format": {"provider": "parquet", "options": {}}}
+        action |= {"schemaString": json.dumps(schema), "configuration": metadata.configuration}
+        actions.append({"metaData": action | {"partitionColumns": metadata.partition_columns}})
+    if not actions:
+        return pa.table(table.get_add_actions())
+    amended, version = copy / f"amended-{table.version()}", table.version() + 1
+    ignored = shutil.ignore_patterns(f"{version:020}.json")
+    shutil.copytree(copy / LOG_NAME, amended / LOG_NAME, ignore=ignored)
+    (amended / LOG_NAME / f"{version:020}.json").write_text("\n".join(map(json.dumps, actions)))
+    return pa.table(DeltaTable(amended.as_uri(), version).get_add_actions())
+
+
+def _parse_widened_values(values: pa.Array, data_type: pa.DataType) -> pa.Array:
+    is_widened = pa.types.is_decimal(data_type) or pa.types.is_timestamp(data_type)
+    if not (is_widened and has_text_type(values)):
+        return values
+    return pc.if_else(pc.equal(values, ""), None, values).cast(data_type)
+
+
+def _has_column_mapping(table: DeltaTable) -> bool:
+    protocol = table.protocol()
+    return protocol.min_reader_version == 2 or "columnMapping" in (protocol.reader_features or ())
 
 
 def _list_fields(table: DeltaTable) -> Iterator[pa.Field]:
-    metadata = table.metadata()
+    metadata, has_mapping = table.metadata(), _has_column_mapping(table)
     mode = metadata.configuration.get("delta.columnMapping.mode", "none").lower()
     partition_names = set(metadata.partition_columns)
     for field in pa.schema(table.schema().to_arrow()):
         field_id, file_names = None, [field.name]
         if field.name in partition_names:
             file_names = []
+        elif not has_mapping:  # the mode then does not count, although some writers apply it
+            if mode != "none" and (name := (field.metadata or {}).get(_PHYSICAL_NAME_KEY)):
+                file_names.append(name.decode())
         elif mode == "name":
-            file_names = [field.metadata[b"delta.columnMapping.physicalName"].decode()]
+            file_names = [field.metadata[_PHYSICAL_NAME_KEY].decode()]
         elif mode == "id":
             field_id, file_names = int(field.metadata[b"delta.columnMapping.id"]), []
         yield build_field(field.name, field.type, field_id, file_names)

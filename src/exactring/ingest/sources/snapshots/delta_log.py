@@ -1,21 +1,26 @@
 """What deltalake does not tell about a log: truncated files, and the origins of rewritten ones."""
 
-import itertools
+import contextlib
 import json
 import re
 import zlib
 from collections import Counter, defaultdict
-from collections.abc import Callable, Iterable, Iterator
-from concurrent.futures import ThreadPoolExecutor
+from collections.abc import Callable, Iterable, Mapping
 from pathlib import Path
 from typing import Any
 from urllib.parse import unquote
 
 import pyarrow as pa
 import pyarrow.compute as pc
+import pyarrow.parquet as pq
 
-_LOG_FILE_NAME = re.compile(r"(\d{20})\.(json|crc|checkpoint\.(?:\d{10}\.(\d{10})\.parquet|.+))")
-_COMPACTION_NAME = re.compile(r"(\d{20})\.(\d{20})\.compacted\.json")
+from exactring.ingest.sources.snapshots.delta_copy import (
+    LAST_CHECKPOINT_NAME,
+    LOG_NAME,
+    DeltaLog,
+)
+from exactring.system.files import list_directory, walk_files
+
 # The operationMetrics of Spark and delta-rs, in lower case and without underscores. Each is a lower
 # bound: a new deletion vector also has an add and a remove action, which not all writers count.
 _METRIC_NAMES = {
@@ -27,33 +32,54 @@ _METRIC_NAMES = {
     "deletionVector": ("numdeletionvectorsadded", "numtargetdeletionvectorsadded"),
 }
 _HADOOP_MAGIC = b"crc\0"
-_READER_THREAD_COUNT = 8
+_VECTOR_FIELD = re.compile(rb'"deletionVector"\s*:\s*\{')
+_SCHEMA_OPERATIONS = {
+    *("ADD COLUMN", "ADD COLUMNS", "CHANGE COLUMN", "CHANGE COLUMNS", "DROP COLUMNS"),
+    *("RENAME COLUMN", "REPLACE COLUMNS", "CREATE OR REPLACE TABLE AS SELECT"),
+}
+_OVERWRITE_PARAMETERS = {"mode", "partitionBy", "statsOnLoad"}  # another may limit what it replaces
+_REWRITING_OPERATIONS = "DELETE", "UPDATE", "OPTIMIZE", "REORG"
 
 
-def check_log(root: Path, version: int, read_actions: Callable[[int], pa.Table]) -> None:
-    """Raise ValueError for a truncated file. read_actions returns a version's live add actions."""
-    paths = {path.name: path for path in (root / "_delta_log").iterdir()}
-    matches = [x for x in map(_LOG_FILE_NAME.fullmatch, sorted(paths)) if x]
-    matches = [x for x in matches if int(x[1]) <= version]
-    start = _find_checkpoint(matches)
-    replayed = [x[0] for x in matches if x[2] == "json" and int(x[1]) > start]
-    checkpoints = [x[0] for x in matches if int(x[1]) == start and x[2].endswith(".json")]
-    with ThreadPoolExecutor(_READER_THREAD_COUNT) as executor:
-        sidecars = [paths.get(f".{name}.crc") for name in replayed]
-        list(executor.map(_check_commit, map(paths.__getitem__, replayed), sidecars))
-    for match in filter(None, map(_COMPACTION_NAME.fullmatch, paths)):
-        if start < int(match[1]) and int(match[2]) <= version:
-            names = [name for name in replayed if match[1] <= name[:20] <= match[2]]
-            _check_compaction(paths[match[0]], [paths[name] for name in names])
-    for path, count in Counter(read_actions(version)["path"].to_pylist()).most_common(1):
+def check_log(
+    log: DeltaLog, version: int, copy: Path, read_actions: Callable[[int], pa.Table]
+) -> None:
+    """Raise ValueError for a truncated file. read_actions returns a version's live add actions.
+
+    copy has the result of log.copy_files.
+    """
+    start, paths = log.find_checkpoint(version), list_directory(copy / LOG_NAME)
+    commits = {x: copy / LOG_NAME / f"{x:020}.json" for x in range(start + 1, version + 1)}
+    _check_commits(commits, copy)
+    for name, count in Counter(read_actions(version)["path"].to_pylist()).most_common(1):
         if count > 1:
-            raise ValueError(f"its log adds {path} {count} times, so a remove action is missing")
-    summaries = [(int(x[1]), paths[x[0]]) for x in matches if x[2] == "crc" and int(x[1]) >= start]
-    summaries = summaries[-1:]
-    if checkpoints and "_last_checkpoint" in paths:  # a Parquet checkpoint has a footer
-        summaries.append((start, paths["_last_checkpoint"]))
-    for summary_version, summary_path in summaries:
-        _check_summary(summary_path, summary_version, read_actions)
+            raise ValueError(f"its log adds {name} {count} times, so a remove action is missing")
+    _check_overwrite(commits, read_actions(version))
+    for path in list_directory(copy, "[0-9]*.crc"):
+        _check_summary(copy / LOG_NAME / path.name, path.read_bytes(), int(path.stem), read_actions)
+    if any(path.match("*.checkpoint.*.json") for path in paths):  # a Parquet one has a footer
+        path = copy / LOG_NAME / LAST_CHECKPOINT_NAME
+        _check_summary(path, log.read_last_checkpoint(), start, read_actions)
+
+
+def has_deletion_vectors(copy: Path) -> bool:
+    """Return whether any action in the result of DeltaLog.copy_files has one."""
+    for path in walk_files(copy / LOG_NAME):
+        if path.suffix == ".json":
+            if _VECTOR_FIELD.search(path.read_bytes()):
+                return True
+            continue
+        with contextlib.suppress(pa.ArrowInvalid), pq.ParquetFile(path) as file:
+            table = file.read(["add.deletionVector.pathOrInlineDv"]).flatten().flatten()
+            if any(column.null_count < len(column) for column in table.columns):
+                return True
+    return False
+
+
+def read_commit_time_ms(path: Path) -> int:
+    info = _find_commit_info(_parse_actions(path.read_bytes()))
+    time_ms = info.get("inCommitTimestamp") or info.get("timestamp")
+    return int(time_ms or path.stat().st_mtime_ns // 10**6)
 
 
 def find_original_names(root: Path, earlier_version: int, version: int) -> dict[str, str]:
@@ -80,53 +106,85 @@ def find_original_names(root: Path, earlier_version: int, version: int) -> dict[
     return original_names
 
 
-def _find_checkpoint(matches: Iterable[re.Match[str]]) -> int:
-    """Return the version of the last checkpoint that has all its parts, or -1."""
-    counts = Counter((int(x[1]), int(x[3] or 1)) for x in matches if x[2].startswith("checkpoint"))
-    return max((key[0] for key, count in counts.items() if count >= key[1]), default=-1)
+def _check_commits(commits: Mapping[int, Path], checksum_directory: Path) -> None:
+    checksums = {path.name: path for path in list_directory(checksum_directory, ".*.crc")}
+    is_info_last = False  # in the previous commit
+    for path in commits.values():
+        if not (content := path.read_bytes()).strip():
+            raise _build_commit_error(path, f"has {len(content)} bytes")
+        actions, checksum = _parse_actions(content), checksums.get(f".{path.name}.crc")
+        if problem := _find_missing_actions(actions) or _find_incomplete_operation(actions):
+            raise _build_commit_error(path, problem)
+        if checksum and not _matches_hadoop_checksum(content, checksum.read_bytes()):
+            raise _build_commit_error(path, f"does not match its checksum file {checksum.name}")
+        if is_info_last and not any("commitInfo" in action for action in actions):
+            raise _build_commit_error(path, "lacks the commitInfo that ends the previous commit")
+        if len(actions) > 1:
+            is_info_last = "clientVersion" in (actions[-1].get("commitInfo") or {})  # of delta-rs
 
 
-def _check_commit(path: Path, sidecar: Path | None) -> None:
-    content = path.read_bytes()
-    problem = None if content.strip() else f"has {len(content)} bytes"
-    problem = problem or _find_missing_actions(content)
-    if not problem and sidecar and not _matches_hadoop_checksum(content, sidecar.read_bytes()):
-        problem = f"does not match its checksum file {sidecar.name}"
-    if problem:
-        raise ValueError(
-            f"its commit file {path} {problem}, as after an interrupted write or copy; "
-            f"restore that file, or pass --snapshot with a version below {int(path.stem)}"
-        )
+def _build_commit_error(path: Path, problem: str) -> ValueError:
+    return ValueError(
+        f"its commit file {path} {problem}, as after an interrupted write or copy; "
+        f"restore that file, or pass --snapshot with a version below {int(path.stem)}"
+    )
+
+
+def _find_commit_info(actions: Iterable[dict[str, Any]]) -> dict[str, Any]:
+    return next((action["commitInfo"] for action in actions if action.get("commitInfo")), {})
+
+
+def _find_incomplete_operation(actions: list[dict[str, Any]]) -> str | None:
+    """Return the action that the commit's operation implies, and that it lacks."""
+    operation = _find_commit_info(actions).get("operation")
+    kinds = {kind for action in actions for kind, value in action.items() if value}
+    if operation in _SCHEMA_OPERATIONS and kinds == {"commitInfo"}:
+        return f"has no metaData action for its operation {operation}"
+    if operation in _REWRITING_OPERATIONS and "add" in kinds and "remove" not in kinds:
+        return f"has add actions for its operation {operation}, but no remove action"
+    return None
+
+
+def _check_overwrite(commits: Mapping[int, Path], live_actions: pa.Table) -> None:
+    """An overwrite without a predicate leaves no earlier file in a partition that it writes.
+
+    Spark's metrics often lack its count of removed files.
+    """
+    for path in reversed([*commits.values()]):
+        info = _find_commit_info(actions := _parse_actions(path.read_bytes()))
+        parameters = info.get("operationParameters") or {}
+        is_overwrite = info.get("operation") == "WRITE" and parameters.get("mode") == "Overwrite"
+        if is_overwrite and not parameters.keys() - _OVERWRITE_PARAMETERS:
+            break
+    else:
+        return
+    # It need not remove the files of a concurrent append.
+    if not (
+        isinstance(read_version := info.get("readVersion"), int) and read_version + 1 in commits
+    ):
+        return
+    later_paths = (item for version, item in commits.items() if version > read_version)
+    later_names = _list_added_names(
+        x for item in later_paths for x in _parse_actions(item.read_bytes())
+    )
+    partitions = dict.fromkeys(map(unquote, live_actions["path"].to_pylist()), "")
+    if "partition" in live_actions.column_names:
+        partitions = dict(zip(partitions, map(repr, live_actions["partition"]), strict=True))
+    written = {partitions[name] for name in _list_added_names(actions) & partitions.keys()}
+    for name in (x for x in partitions if x not in later_names and partitions[x] in written):
+        raise _build_commit_error(path, f"overwrites {name}, but has no remove action for it")
 
 
 def _parse_actions(content: bytes) -> list[dict[str, Any]]:
     return [json.loads(line) for line in content.splitlines() if line.strip()]
 
 
-def _list_file_actions(path: Path) -> Iterator[tuple[tuple[object, ...], str]]:
-    """Yield the identity of the file of each add and remove action, and its kind."""
-    for action in _parse_actions(path.read_bytes()):
-        for kind in filter(action.get, ("add", "remove")):
-            vector = action[kind].get("deletionVector") or {}
-            yield (action[kind]["path"], vector.get("pathOrInlineDv"), vector.get("offset")), kind
+def _list_added_names(actions: Iterable[dict[str, Any]]) -> set[str]:
+    return {unquote(action["add"]["path"]) for action in actions if action.get("add")}
 
 
-def _check_compaction(path: Path, commits: Iterable[Path]) -> None:
-    """deltalake reads path instead of commits. A file that they add and remove needs no action."""
-    expected: dict[tuple[object, ...], str] = {}
-    for key, kind in itertools.chain.from_iterable(map(_list_file_actions, commits)):
-        if expected.pop(key, kind) == kind or kind == "add":
-            expected[key] = kind
-    for key, kind in expected.items() - set(_list_file_actions(path)):
-        raise ValueError(
-            f"its log compaction file {path} lacks the {kind} action of {key[0]}, as after an "
-            "interrupted write or copy; restore or delete that file"
-        )
-
-
-def _find_missing_actions(content: bytes) -> str | None:
-    actions = _parse_actions(content)
-    info: dict[str, Any] = next((x["commitInfo"] for x in actions if x.get("commitInfo")), {})
+def _find_missing_actions(actions: list[dict[str, Any]]) -> str | None:
+    info = _find_commit_info(actions)
     metrics = {
         name.replace("_", "").lower(): (name, int(value))
         for name, value in (info.get("operationMetrics") or {}).items()
@@ -156,10 +214,12 @@ def _matches_hadoop_checksum(content: bytes, sidecar: bytes) -> bool:
     return sidecar[8:] == b"".join(zlib.crc32(block).to_bytes(4) for block in blocks)
 
 
-def _check_summary(path: Path, version: int, read_actions: Callable[[int], pa.Table]) -> None:
+def _check_summary(
+    path: Path, content: bytes, version: int, read_actions: Callable[[int], pa.Table]
+) -> None:
     """path is a version checksum file or _last_checkpoint. Both are optional, like their fields."""
     try:
-        summary = json.loads(path.read_bytes())
+        summary = json.loads(content)
     except ValueError:
         return
     if summary.get("version", version) != version:

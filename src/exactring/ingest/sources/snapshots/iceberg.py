@@ -1,25 +1,24 @@
-"""The files of a snapshot of an Iceberg table. pyiceberg reads the manifests and plans the scan."""
+"""The files of a snapshot of an Iceberg table. pyiceberg decodes its metadata."""
 
 import functools
 import io
-import re
-from collections import Counter
+import json
 from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import NoReturn
 
 import pyarrow as pa
 from pyiceberg import manifest
-from pyiceberg.avro.file import AvroFile
+from pyiceberg.exceptions import ValidationError
 from pyiceberg.io import FileIO, InputFile
 from pyiceberg.io.pyarrow import schema_to_pyarrow
 from pyiceberg.schema import Schema
-from pyiceberg.serializers import FromInputFile
-from pyiceberg.table import DataScan, snapshots
-from pyiceberg.table.metadata import TableMetadata
+from pyiceberg.table import DataScan
+from pyiceberg.table.metadata import TableMetadata, TableMetadataUtil
 from pyiceberg.transforms import IdentityTransform
-from pyiceberg.typedef import Record
 
+from exactring.ingest.sources.snapshots.iceberg_manifests import plan_files
+from exactring.ingest.sources.snapshots.iceberg_metadata import find_metadata, read_metadata
 from exactring.ingest.sources.snapshots.values import (
     DataFile,
     Deletions,
@@ -30,8 +29,7 @@ from exactring.ingest.sources.snapshots.values import (
     encode_constants,
     parse_uri,
 )
-
-_METADATA_NAME = re.compile(r"v?(\d+)(-[^.]*)?(\.gz)?\.metadata\.json")
+from exactring.object_store import is_directory, is_regular_file
 
 
 class _PathInputFile(InputFile):
@@ -43,7 +41,7 @@ class _PathInputFile(InputFile):
         return self._path.stat().st_size
 
     def exists(self) -> bool:
-        return self._path.exists()
+        return is_regular_file(self._path)
 
     def open(self, seekable: bool = True) -> io.BytesIO:
         return io.BytesIO(self._path.read_bytes())
@@ -75,19 +73,15 @@ def list_data_files(
     path: Path, choice: SnapshotChoice, warn: Callable[[str], None]
 ) -> Iterator[DataFile]:
     """path is the table's directory or one of its metadata files."""
-    if path.is_dir():
-        path = _find_latest_metadata(path)
+    if is_directory(path):
+        path = find_metadata(path, choice.snapshot_id)
         # Without a catalog, a writer commits by naming its file vN.metadata.json.
         if choice.snapshot_id is None and not path.name.startswith("v"):
             warn(
                 f"{path} is the table's latest metadata, but only its catalog knows whether it was "
                 "committed; to be certain, name the catalog's metadata file or pass --snapshot"
             )
-    metadata = FromInputFile.table_metadata(_PathInputFile(path))
-    is_in_table = (
-        path.parent.name == "metadata" and "write.metadata.path" not in metadata.properties
-    )
-    root = path.parent.parent if is_in_table else parse_uri(metadata.location)
+    root = _locate_root(path, metadata := _parse_metadata(path))
     file_io, snapshot_id = _PathFileIO(metadata.location, root), choice.snapshot_id
     if snapshot_id is not None and metadata.snapshot_by_id(snapshot_id) is None:
         raise ValueError(f"it has expired, or is not in {path.name}")
@@ -107,64 +101,47 @@ def list_data_files(
         ordered = sorted(files, key=lambda item: item.file_path)
         return tuple(_locate_deletions(item, file_io) for item in ordered)
 
-    if table_snapshot := scan.snapshot():
-        _check_manifests(table_snapshot, file_io)
-    for task in scan.plan_files():
-        _check_file(task.file, "data")
-        constants = _encode_constants(task.file, metadata, schema, fields)
-        deletions = locate_deletions(frozenset(task.delete_files))
-        file = SnapshotFile(snapshot, constants, deletions, task.file.file_path * bool(deletions))
-        yield DataFile(file_io.resolve_uri(task.file.file_path), task.file.file_size_in_bytes, file)
+    table_snapshot = scan.snapshot()
+    for data_file, delete_files in plan_files(table_snapshot, file_io) if table_snapshot else ():
+        _check_file(data_file, "data")
+        constants = _encode_constants(data_file, metadata, schema, fields)
+        deletions, uri = locate_deletions(delete_files), data_file.file_path
+        file = SnapshotFile(snapshot, constants, deletions, uri * bool(deletions))
+        yield DataFile(file_io.resolve_uri(uri), data_file.file_size_in_bytes, file)
 
 
-def _check_manifests(snapshot: snapshots.Snapshot, file_io: _PathFileIO) -> None:
-    """pyiceberg reads a truncated Avro file up to its last complete block, without an error."""
-    advice = "as after an interrupted write or copy; restore that file"
-    list_file, counts = file_io.new_input(snapshot.manifest_list), Counter[str]()
-    with AvroFile[Record](list_file) as reader:
-        if not list_file.open().read().endswith(reader.header.sync):
-            raise ValueError(
-                f"its manifest list {list_file.location} ends inside a block, {advice}"
-            )
-    are_counts_known = True
-    for item in manifest.read_manifest_list(list_file):
-        file, count = file_io.new_input(item.manifest_path), None
-        if item.added_files_count is not None and item.existing_files_count is not None:
-            count = item.added_files_count + item.existing_files_count
-        # A tool that rewrites the paths in a manifest may leave its earlier manifest_length.
-        if len(file) != item.manifest_length and count != len(item.fetch_manifest_entry(file_io)):
-            raise ValueError(
-                f"its manifest {file.location} has {len(file)} bytes, but a manifest_length of "
-                f"{item.manifest_length}, {advice}"
-            )
-        is_data = item.content == manifest.ManifestContent.DATA
-        counts["total-data-files" if is_data else "total-delete-files"] += count or 0
-        are_counts_known &= count is not None
-    totals = snapshot.summary.additional_properties if snapshot.summary else {}
-    for name in ("total-data-files", "total-delete-files") if are_counts_known else ():
-        if counts[name] < (expected := int(totals.get(name) or 0)):
-            raise ValueError(
-                f"its manifest list {list_file.location} has {counts[name]} files, but the "
-                f"snapshot's {name} is {expected}, {advice}"
-            )
+def _parse_metadata(path: Path) -> TableMetadata:
+    content = read_metadata(path)
+    for schema in *content.get("schemas", ()), content.get("schema", {}):
+        _replace_variant_types(schema)
+    try:
+        return TableMetadataUtil.parse_raw(json.dumps(content))
+    except ValidationError as error:
+        causes = [line.partition(" [type=")[0].strip() for line in str(error).splitlines()[1:3]]
+        raise ValueError(f"{path} is not valid: {': '.join(causes) or error}") from None
 
 
-def _find_latest_metadata(root: Path) -> Path:
-    matches = ((_METADATA_NAME.fullmatch(x.name), x) for x in (root / "metadata").iterdir())
-    versions = {path: int(match[1]) for match, path in matches if match}
-    advice = "name the metadata file that the catalog has for this table"
-    if not versions:
-        raise ValueError(f"no metadata file has a version number; {advice}")
-    latest, counts = max(versions, key=versions.__getitem__), Counter(versions.values())
-    if counts[versions[latest]] > 1:
-        raise ValueError(f"several metadata files have the version {versions[latest]}; {advice}")
-    # A table that was dropped and created again leaves higher versions than the new one has.
-    others = {path for path in versions if counts[versions[path]] > 1}
-    others.add(max(versions, key=lambda path: (path.stat().st_mtime_ns, versions[path])))
-    files = map(_PathInputFile, others | {latest} if others != {latest} else ())
-    if len({FromInputFile.table_metadata(file).table_uuid for file in files}) > 1:
-        raise ValueError(f"its metadata files are those of several tables; {advice}")
-    return latest
+def _replace_variant_types(node: object) -> None:
+    """pyiceberg lacks the type variant. Like any nested column, it can only be ignored."""
+    if isinstance(node, dict):
+        for key in {"type", "element", "value"} & node.keys():
+            if node[key] == "variant":
+                node[key] = {"type": "struct", "fields": []}
+    children = node.values() if isinstance(node, dict) else node if isinstance(node, list) else ()
+    for child in children:
+        _replace_variant_types(child)
+
+
+def _locate_root(path: Path, metadata: TableMetadata) -> Path:
+    """Return the directory of the table, or of the copy, that has the metadata file path."""
+    location = parse_uri(metadata.location)
+    directory = parse_uri(metadata.properties.get("write.metadata.path") or f"{location}/metadata")
+    if directory.parts[: len(location.parts)] != location.parts:
+        return location
+    for names in directory.parts[len(location.parts) :], ("metadata",):
+        if path.parent.parts[len(path.parent.parts) - len(names) :] == names:
+            return path.parents[len(names)]
+    return location
 
 
 def _list_fields(metadata: TableMetadata, schema: Schema) -> Iterator[pa.Field]:

@@ -16,7 +16,12 @@ from exactring.ingest.sources.chunk import Chunk
 from exactring.ingest.sources.layout import FileLayout, Span
 from exactring.ingest.sources.request import ReadRequest
 from exactring.ingest.sources.snapshots.tables import require_extra
-from exactring.ingest.sources.snapshots.values import FIELD_ID_KEY, FILE_NAMES_KEY, decode_constants
+from exactring.ingest.sources.snapshots.values import (
+    FIELD_ID_KEY,
+    FILE_NAMES_KEY,
+    decode_constants,
+    decode_schema,
+)
 from exactring.ingest.sources.source import Source
 from exactring.job.arrays import Int64Array
 
@@ -44,7 +49,7 @@ def split_snapshot_file(
 
 def get_snapshot_schema(source: Source) -> pa.Schema:
     assert source.snapshot_file is not None
-    return pa.ipc.read_schema(pa.py_buffer(source.snapshot_file.snapshot.schema))
+    return decode_schema(source.snapshot_file.snapshot)
 
 
 def read_deleted_rows(source: Source) -> Int64Array:

@@ -11,9 +11,10 @@ from typing import NamedTuple
 
 from exactring.errors import ExactringError, InputError
 from exactring.ingest.sources.file_versions import FileVersion, read_file_version
+from exactring.ingest.sources.snapshots.metadata_listing import list_metadata
 from exactring.ingest.sources.snapshots.values import DataFile, Deletions, SnapshotChoice
 from exactring.ingest.sources.source import Source, Warn, build_natural_key
-from exactring.object_store import AccessDeniedError, S3Path, parse_path
+from exactring.object_store import S3Path, is_directory, parse_path
 
 
 class TableKind(NamedTuple):
@@ -28,18 +29,26 @@ class TableKind(NamedTuple):
 
 DELTA = TableKind("delta", "Delta Lake", "_delta_log", "*")
 ICEBERG = TableKind("iceberg", "Iceberg", "metadata", "*.metadata.json*", True)
-_KINDS = DELTA, ICEBERG  # the Iceberg metadata of a table that has both follows its Delta log
+_KINDS = DELTA, ICEBERG  # list_snapshot compares the histories of a directory that has both
 
 
 def find_table_kind(path: Path) -> TableKind | None:
+    """Raises the error of a failed listing, which may hide a table's log."""
     for kind in _KINDS:
         if kind.accepts_metadata_file and fnmatch.fnmatchcase(path.name, kind.metadata_pattern):
             return kind
-    for kind in _KINDS if path.is_dir() else ():
-        with contextlib.suppress(AccessDeniedError):  # check_table_formats then decides
-            if any((path / kind.metadata_directory).glob(kind.metadata_pattern)):
-                return kind
-    return None
+    return next((x for x in _KINDS if _has_metadata(path, x)), None) if is_directory(path) else None
+
+
+def has_format(path: Path, kind: TableKind, format_name: str) -> bool:
+    """kind is the result of find_table_kind. A Delta table may have become an Iceberg table."""
+    if (kind, format_name) == (DELTA, ICEBERG.format):
+        return _has_metadata(path, ICEBERG)
+    return kind.format == format_name
+
+
+def _has_metadata(root: Path, kind: TableKind) -> bool:
+    return bool(list_metadata(root, kind.metadata_directory, kind.metadata_pattern))
 
 
 def list_snapshot(kind: TableKind, path: Path, choice: SnapshotChoice, warn: Warn) -> list[Source]:
@@ -47,8 +56,9 @@ def list_snapshot(kind: TableKind, path: Path, choice: SnapshotChoice, warn: War
     path = path.absolute()  # for other machines
     subject = f"the {kind.title} table {path}"
     subject = subject if choice.snapshot_id is None else f"snapshot {choice[0]} of {subject}"
+    module_name = "two_formats" if kind == DELTA and _has_metadata(path, ICEBERG) else kind.format
     with require_extra(kind.format, subject):
-        module = importlib.import_module(f"{__package__}.{kind.format}")
+        module = importlib.import_module(f"{__package__}.{module_name}")
     try:
         files: list[DataFile] = list(module.list_data_files(path, choice, warn))
     except BaseException as error:  # neither library has one base class for its errors
@@ -60,6 +70,7 @@ def list_snapshot(kind: TableKind, path: Path, choice: SnapshotChoice, warn: War
     if not files:
         return []
     snapshot = files[0].snapshot_file.snapshot
+    kind = next(item for item in _KINDS if item.format == snapshot.format)
     subject = f"snapshot {snapshot.snapshot_id} of the {kind.title} table {path}"
     listed = _list_objects(root := parse_path(snapshot.location))
 

@@ -70,6 +70,10 @@ def build_field(
     return pa.field(name, data_type, metadata=metadata)
 
 
+def decode_schema(snapshot: Snapshot) -> pa.Schema:
+    return pa.ipc.read_schema(pa.py_buffer(snapshot.schema))
+
+
 def encode_constants(values: dict[str, pa.Array]) -> bytes:
     """values has one cell for each column name."""
     if not values:
