@@ -14,7 +14,7 @@ import pytest
 from exactring import api
 from exactring.errors import InputError
 from exactring.object_store import parse_path
-from exactring.scoring import graph, prediction_parts
+from exactring.scoring import graph, prediction_objects
 from exactring.scoring.loaded_model import LoadedModel
 from tests.support.audit.rebuild import build_bundle, write_rows
 from tests.support.commands import run_command
@@ -161,14 +161,12 @@ def test_store_to_store_with_a_killed_worker_and_client(bundle, inputs, tmp_path
         running.workers[0].kill()
         return unpack_arrays(*arguments)
 
-    def interrupt_commit(directory):
-        if directory == output:
-            raise KeyboardInterrupt
-        return list_part_sizes(directory)
+    def interrupt_commit(*_):
+        raise KeyboardInterrupt
 
     api.write_predictions(bundle, inputs, tmp_path / "expected.parquet", keys=["id"])
     use_small_tasks(monkeypatch)
-    unpack_arrays, list_part_sizes = graph.unpack_arrays, prediction_parts.list_part_sizes
+    unpack_arrays = graph.unpack_arrays
     (tmp_path / "s3").mkdir()
     with S3Server(tmp_path / "s3") as server:
         server.configure_clients(monkeypatch)
@@ -181,7 +179,7 @@ def test_store_to_store_with_a_killed_worker_and_client(bundle, inputs, tmp_path
         with DaskCluster(tmp_path / "dask", 2) as running:
             with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt):
                 patch.setattr(graph, "unpack_arrays", kill_worker)
-                patch.setattr(prediction_parts, "list_part_sizes", interrupt_commit)
+                patch.setattr(prediction_objects, "_check_targets", interrupt_commit)
                 api.write_predictions(*arguments, keys=["id"], scheduler=running.address)
             with pytest.raises(pa.ArrowInvalid):
                 read_output()

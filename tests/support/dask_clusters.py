@@ -86,3 +86,8 @@ def block_first_worker(marker, value):
     except FileExistsError:
         return value
     return threading.Event().wait()
+
+
+def allocate_memory(byte_count):
+    """A task that fills byte_count bytes of the C heap, and frees them."""
+    return len(b"1" * byte_count)

@@ -19,7 +19,11 @@ from exactring.datasets.manifest import (
     list_preprocessing_files,
     read_manifest,
 )
+from exactring.datasets.regular_files import DATASET_CHECKSUMS_NAME as DATASET_CHECKSUMS_NAME
 from exactring.datasets.regular_files import (
+    MAX_DOCUMENT_BYTES,
+    REPLACEABLE_NAMES,
+    InvalidFileError,
     read_regular_file,
 )
 from exactring.datasets.stored_lineage import (
@@ -34,12 +38,11 @@ from exactring.system.decoding import DECODE_ERRORS
 from exactring.system.files import write_durably
 
 PACKAGE_NAME = "package.json"  # in a bundle's preprocessing directory
-DATASET_CHECKSUMS_NAME = "checksums.json"
 # The optional files of a package, which the dataset hash does not cover.
 SIDECAR_NAMES = "notation.json", "schema.json", "distributions.json"
 # The fields of Dialect with which the same bytes can become other values.
 COMPARED_DIALECT_FIELDS = "decimal_mark", "column_decimal_marks", "column_names", "encoding"
-_CHECKED_NAMES = MANIFEST_NAME, LINEAGE_NAME, "exclusions.json", *SIDECAR_NAMES
+_CHECKED_NAMES = MANIFEST_NAME, *REPLACEABLE_NAMES
 _LAST_UNCHECKED_FORMAT_VERSION = 3  # earlier releases wrote no DATASET_CHECKSUMS_NAME
 
 _Hash = Annotated[str, msgspec.Meta(pattern=r"\A[0-9a-f]{64}\Z")]
@@ -75,6 +78,7 @@ class _RunLineage(msgspec.Struct):
 class _DatasetChecksums(Spec, frozen=True, kw_only=True):
     package_hash: _Hash
     files: dict[_FileName, _Hash]  # those of _CHECKED_NAMES that the dataset has
+    contents: dict[_FileName, bytes] | msgspec.UnsetType = msgspec.UNSET  # of an update
 
 
 def build_package(
@@ -109,6 +113,27 @@ def write_dataset_checksums(directory: Path) -> str:
     content = msgspec.json.format(msgspec.json.encode(checksums, order="sorted"))
     write_durably(directory / DATASET_CHECKSUMS_NAME, content + b"\n")
     return checksums.package_hash
+
+
+def encode_update_checksums(directory: Path, staging: Path) -> bytes | None:
+    """Return the checksums of the dataset in directory together with its REPLACEABLE_NAMES.
+
+    Readers take those contents, so the files can be replaced one by one by those of staging. None
+    means that no file changes, or that directory has no intact package.
+    """
+    try:
+        content = read_regular_file(directory / DATASET_CHECKSUMS_NAME)
+        checksums = msgspec.json.decode(content, type=_DatasetChecksums)
+        if checksums.contents or checksums.files == _hash_checked_files(staging):
+            return None
+        names = checksums.files.keys() & REPLACEABLE_NAMES
+        contents = {name: read_regular_file(directory / name) for name in names}
+    except (FileNotFoundError, InvalidFileError, *DECODE_ERRORS):
+        return None
+    if any(hashlib.sha256(contents[name]).hexdigest() != checksums.files[name] for name in names):
+        return None
+    content = msgspec.json.encode(msgspec.structs.replace(checksums, contents=contents))
+    return content if len(content) <= MAX_DOCUMENT_BYTES else None
 
 
 def read_dataset_package(directory: Path, dataset_hash: str | None = None) -> Package:

@@ -16,7 +16,7 @@ from typing import Any
 from distributed import Client
 
 from exactring.engines import dask_worker
-from exactring.engines.dask_stage import POLL_INTERVAL_S, Stage
+from exactring.engines.dask_stage import POLL_INTERVAL_S, Stage, read_worker_states
 from exactring.engines.dask_worker import METADATA_KEY, Call, SharedArguments
 from exactring.engines.engine import (
     ClusterError,
@@ -28,6 +28,7 @@ from exactring.engines.engine import (
 from exactring.engines.phases import add_task_times
 from exactring.engines.releases import build_checked_call
 from exactring.engines.shared_files import SHARED_NAME_PREFIX
+from exactring.engines.task_objects import get_secrets
 from exactring.errors import ExactringError
 from exactring.object_store import S3Path
 from exactring.object_store.exclusive_upload import upload_checked_file
@@ -46,6 +47,7 @@ class DaskEngine(Engine):
         self._address, self._copies = address, dict[str, Path]()
         self._finished_counts = Counter[str]()
         self._exchange_directory: Path | None = None
+        self._secrets: dict[Path, bytes] = {}
         self._run_checked = build_checked_call(dask_worker.__name__)
         logging.getLogger("distributed.client").setLevel(logging.CRITICAL)  # we raise its errors
         try:
@@ -83,7 +85,7 @@ class DaskEngine(Engine):
             )
 
     def set_exchange_directory(self, directory: Path) -> None:
-        self._exchange_directory = directory
+        self._exchange_directory, self._secrets = directory, get_secrets(directory)
         self._copies.clear()
         if not isinstance(directory, S3Path):  # another machine may have its own of that name
             with tempfile.NamedTemporaryFile(dir=directory, prefix="probe-") as probe:
@@ -147,21 +149,22 @@ class DaskEngine(Engine):
     def _pack_shared(self, function: Callable[..., Any], arguments: dict[int, Any]) -> bytes:
         call = dask_worker.pack_value((function, arguments))
         if len(call.content) <= _MAX_METADATA_BYTES or self._exchange_directory is None:
-            return pickle.dumps(SharedArguments(self._copies, call))
+            return pickle.dumps(SharedArguments(self._copies, self._secrets, call))
         with tempfile.NamedTemporaryFile(prefix="exactring-") as file:
             pickle.dump(call, file)
             file.flush()
             self.share_file(path := Path(file.name))
-        return pickle.dumps(SharedArguments(self._copies, path))
+        return pickle.dumps(SharedArguments(self._copies, self._secrets, path))
 
     def _wait_for_workers(self) -> int:
-        """Return the count of their threads."""
+        """Return the count of their threads, without the idle workers that Dask has paused."""
         deadline_s = time.monotonic() + WORKER_TIMEOUT_S
-        while not (count := sum(self._client.nthreads().values())):
+        while not (count := sum(x.thread_count for x in read_worker_states(self._client).values())):
             if time.monotonic() > deadline_s:
                 raise ClusterError(
                     f"--scheduler {self._address} has had no worker for {WORKER_TIMEOUT_S:g} s; "
-                    f"start some with `dask worker {self._address}`"
+                    f"start some with `dask worker {self._address}`, or raise the --memory-limit "
+                    "of those that Dask has paused"
                 )
             time.sleep(POLL_INTERVAL_S)
         return int(count)

@@ -8,9 +8,9 @@ import queue
 import statistics
 import time
 from collections import Counter, defaultdict
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from concurrent.futures import CancelledError
-from typing import Any
+from typing import Any, NamedTuple
 
 import dask
 from distributed import KilledWorker
@@ -26,7 +26,37 @@ MIN_STRAGGLER_TIMEOUT_S, STRAGGLER_FACTOR = 10.0, 3
 # soon as they are late.
 MIN_BACKUP_WORKER_COUNT, _BACKUP_DIVISOR, _MIN_BACKUP_DELAY_S = 16, 4, 1.0
 POLL_INTERVAL_S = 0.25
-_MAX_COPY_COUNT = 4  # of one task
+_MAX_COPY_COUNT = 4  # of one task, on workers that are not silent
+
+
+class WorkerState(NamedTuple):
+    thread_count: int  # 0 if Dask has paused it, and it runs no task
+    is_idle: bool
+    is_silent: bool
+    lost_keys: list[Any]  # of a silent or paused one: the tasks that it has, running or finished
+
+
+def read_worker_states(client: Any) -> dict[str, WorkerState]:
+    """Return them by address."""
+
+    def describe_workers(timeout_s: float, dask_scheduler: Any) -> dict[str, Any]:
+        import time  # the function is pickled by value
+
+        from distributed.scheduler import heartbeat_interval
+
+        timeout_s += heartbeat_interval(len(dask_scheduler.workers))
+        states = {}
+        for address, worker in dask_scheduler.workers.items():
+            is_silent = time.time() > worker.last_seen + timeout_s
+            is_paused = worker.status.name != "running" and not worker.executing
+            tasks = [*worker.processing] if is_silent or is_paused else []
+            keys = [task.key for task in (*tasks, *(worker.has_what if is_silent else ()))]
+            is_idle = not (worker.processing or is_paused)
+            states[address] = 0 if is_paused else worker.nthreads, is_idle, is_silent, keys
+        return states
+
+    states = client.run_on_scheduler(describe_workers, MIN_STRAGGLER_TIMEOUT_S)
+    return {address: WorkerState(*fields) for address, fields in states.items()}
 
 
 class Stage:
@@ -59,7 +89,7 @@ class Stage:
         """A few tasks go to the fastest machines, and share none if they can."""
         count, workers = len(self._calls), None
         if count * _BACKUP_DIVISOR <= self._worker_count and self._finished_counts:
-            workers = self._choose_idle_workers(count)
+            workers = self._choose_idle_workers(read_worker_states(self._client), count)
         self._submit_tasks(range(count), workers if workers and len(workers) == count else None)
         if count <= self._worker_count:
             self._last_start_s = time.monotonic()
@@ -100,19 +130,22 @@ class Stage:
             and now_s > self._last_start_s + max(_MIN_BACKUP_DELAY_S, delay_s)
         ):
             max_count = max(max_count, 1)
-        due = sorted((len(x), i) for i, x in self._futures.items() if len(x) <= max_count)
-        if due and (workers := self._choose_idle_workers(len(due))):
+        states = read_worker_states(self._client)
+        lost_keys = {key for state in states.values() for key in state.lost_keys}
+        counts = ((sum(x.key not in lost_keys for x in xs), i) for i, xs in self._futures.items())
+        due = sorted(item for item in counts if item[0] <= max_count)
+        if due and (workers := self._choose_idle_workers(states, len(due))):
             self._submit_tasks([index for _, index in due[: len(workers)]], workers)
 
     def cancel_tasks(self) -> None:
         if self._futures:
             self._client.cancel([future for items in self._futures.values() for future in items])
 
-    def _choose_idle_workers(self, count: int) -> list[str]:
+    def _choose_idle_workers(self, states: Mapping[str, WorkerState], count: int) -> list[str]:
         """Return up to count: in turns from the faster half of the hosts, then from the others."""
         by_host = defaultdict[str, list[str]](list)
-        for address, keys in self._client.processing().items():
-            if not keys:
+        for address, state in states.items():
+            if state.is_idle and not state.is_silent:
                 by_host[get_address_host(address)].append(address)
         groups = [by_host[x] for x in sorted(by_host, key=lambda x: -self._finished_counts[x])]
         halves = groups[: (middle := -(-len(groups) // 2))], groups[middle:]

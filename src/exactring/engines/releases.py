@@ -1,8 +1,21 @@
 """The check that a Dask worker has the client's source files: releases may share a version."""
 
 import functools
+import socket
 from collections.abc import Callable
 from typing import Any
+
+import exactring
+from exactring.system.source_files import hash_source_files
+
+
+def check_source_files() -> None:
+    """Raise ImportError after an upgrade, since a later import would mix two releases."""
+    if hash_source_files() != exactring.source_hash:
+        raise ImportError(
+            f"exactring was upgraded after the start of a Dask worker on {socket.gethostname()}; "
+            "install the same release on all machines, and restart the workers"
+        )
 
 
 def build_checked_call(module_name: str) -> Callable[..., Any]:
@@ -12,25 +25,21 @@ def build_checked_call(module_name: str) -> Callable[..., Any]:
     """
 
     def describe_release() -> str:
-        import hashlib
         import importlib.util
-        import pathlib
 
-        if (spec := importlib.util.find_spec("exactring")) is None:
+        if importlib.util.find_spec("exactring") is None:
             return "no exactring"
         attributes = vars(importlib.import_module("exactring"))
-        if "_release" not in attributes:  # kept, since an upgrade does not replace loaded modules
-            digest = hashlib.sha256()
-            for path in sorted(pathlib.Path(str(spec.origin)).parent.rglob("*.py")):
-                digest.update(path.read_bytes())
-            try:
-                version = importlib.import_module("exactring.system.version").VERSION
-            except (ImportError, AttributeError):
-                version = "0.1.0"  # UNREPORTED_VERSION
-            attributes["_release"] = (
-                f"exactring {version} with source hash {digest.hexdigest():.12}"
-            )
-        return str(attributes["_release"])
+        try:
+            version = importlib.import_module("exactring.system.version").VERSION
+        except (ImportError, AttributeError):
+            version = "0.1.0"  # UNREPORTED_VERSION
+        if "source_hash" not in attributes:
+            return f"exactring {version} with the source files of an earlier release"
+        if attributes["source_hash"] is None:  # exactring was imported before Dask
+            module = importlib.import_module("exactring.system.source_files")
+            attributes["source_hash"] = module.hash_source_files()
+        return f"exactring {version} with source hash {attributes['source_hash']:.12}"
 
     def run_checked(expected: str, function_name: str, *arguments: object) -> Any:
         import importlib

@@ -1,9 +1,10 @@
 """The file in which a task leaves its bulk data: lists of arrays, grouped in named sections.
 
-The file ends with its own index and appears by a rename. So a repeated task may replace it at any
-time, and a reader sees one complete version. task_objects.py has its form in an object store.
+The file ends with its own index and appears by a rename. task_runner.py names it by its content,
+so a path determines it. task_objects.py has its form in an object store.
 """
 
+import errno
 import itertools
 import os
 import secrets
@@ -106,7 +107,9 @@ class TaskFileReader:
         content, size = np.frombuffer(pa.allocate_buffer(byte_count), np.uint8).data, 0
         while size < byte_count:
             if not (count := os.preadv(self._file.fileno(), [content[size:]], offset + size)):
-                raise OSError(f"{self._file.name} ends before byte {offset + byte_count}")
+                raise OSError(
+                    errno.EIO, f"{self._file.name} ends before byte {offset + byte_count}"
+                )
             size += count
         return content
 

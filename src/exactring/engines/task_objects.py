@@ -2,22 +2,28 @@
 
 The header has the checksum of each section, so a section is downloaded once. A mismatch means
 damage in transit, or that a repeated task has replaced the object; the read then starts again.
+
+The sections have raw values, and are encrypted with a secret that ends with the command. So an
+object that nothing could delete, or an earlier version of it, is of no use.
 """
 
+import hmac
 import zlib
 from collections.abc import Iterable, Iterator, Sequence
+from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
 
 import msgspec
 import numpy as np
 import pyarrow as pa
+from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
 from numpy.typing import NDArray
 
 from exactring.object_store import S3Path, StoreUnavailableError
 from exactring.object_store.client import MAX_ATTEMPT_COUNT
-from exactring.object_store.exclusive_upload import upload_checked_file
 from exactring.object_store.operations import ObjectVersion, read_range
+from exactring.object_store.temporary_objects import upload_temporary_file
 from exactring.system.files import open_output
 
 Arrays = Sequence[NDArray[Any]]
@@ -31,30 +37,58 @@ class _Section(msgspec.Struct, frozen=True, array_like=True):
     byte_count: int
     raw_byte_count: int
     checksum: int
+    nonce: bytes
+
+
+_secrets: list[tuple[Path, bytes]] = []  # by directory, once for each of its users in this process
+
+
+@contextmanager
+def use_secret(directory: Path, secret: bytes) -> Iterator[None]:
+    """Let all threads of this process write and read the objects of directory."""
+    _secrets.append(entry := (directory, secret))
+    try:
+        yield
+    finally:
+        _secrets.remove(entry)
+
+
+def get_secrets(directory: Path) -> dict[Path, bytes]:
+    """Return the secret of directory, if use_secret has one."""
+    return {key: secret for key, secret in _secrets.copy() if key == directory}
+
+
+def _apply_cipher(secret: bytes, nonce: bytes, content: bytes) -> bytes:
+    """Encrypt or decrypt content."""
+    return Cipher(algorithms.AES(secret), modes.CTR(nonce)).encryptor().update(content)
 
 
 def upload_sections(
     sections: Iterable[tuple[str, Iterable[Arrays]]], temporary: Path, target: S3Path
 ) -> None:
     index, contents, offset = {}, [], 0
+    secret = get_secrets(target.parent)[target.parent]
     for name, entries in sections:
         raw = msgspec.msgpack.encode(
             [[(x.shape, x.dtype.str, x.reshape(-1).data) for x in arrays] for arrays in entries]
         )
-        contents.append(content := pa.Codec("zstd", 1).compress(raw))
-        index[name] = _Section(offset, len(content), len(raw), zlib.crc32(content))
+        content = pa.Codec("zstd", 1).compress(raw, asbytes=True)
+        nonce = hmac.digest(secret, content, "sha256")[:16]  # a repeated task stores equal bytes
+        contents.append(content := _apply_cipher(secret, nonce, content))
+        index[name] = _Section(offset, len(content), len(raw), zlib.crc32(content), nonce)
         offset += len(content)
     encoded = msgspec.msgpack.encode(index)
     header = _encode_prefix(len(encoded), zlib.crc32(encoded)) + encoded
     with open_output(temporary, "xb") as file:
         for content in header.ljust(_MIN_HEADER_BYTES), *contents:
             file.write(content)
-    upload_checked_file(target, temporary)
+    upload_temporary_file(target, temporary)
 
 
 class TaskObjectReader:
     def __init__(self, path: S3Path) -> None:
         self._version = ObjectVersion(path.object_name, "", 0, 0)  # any version
+        self._secret = get_secrets(path.parent)[path.parent]
         self._header: tuple[int, dict[str, _Section]] | None = None
 
     def read_section(self, name: str) -> Iterator[Arrays]:
@@ -76,6 +110,7 @@ class TaskObjectReader:
                     raise
             else:
                 if zlib.crc32(content) == section.checksum:
+                    content = _apply_cipher(self._secret, section.nonce, content)
                     raw = pa.decompress(content, section.raw_byte_count, "zstd")
                     return msgspec.msgpack.decode(raw, type=_Entries)
             self._header = None

@@ -3,15 +3,19 @@
 A task is identified by a hash of what determines its result. A checkpoint stores the results so
 far, and makes their files durable. A resumed command repeats its own steps from the start, and
 gets the stored result of each task that it has already run.
+
+A task's file is named by the task and by its content, and the result has that name. So a repeated
+or late task replaces no file, and the identity of a later task covers the content that it reads.
 """
 
 import hashlib
 import os
+import secrets
 import threading
 import time
 import typing
 from collections.abc import Callable, Generator, Sequence
-from contextlib import closing
+from contextlib import closing, nullcontext
 from pathlib import Path
 from typing import Any, Generic, NamedTuple, TypeVar
 
@@ -24,7 +28,13 @@ from exactring.engines.task_files import upload_task_file
 from exactring.object_store import S3Path
 from exactring.system.background import start_daemon_call
 from exactring.system.decoding import DECODE_ERRORS
-from exactring.system.files import create_directory, hash_file, sync_directory, write_durably
+from exactring.system.files import (
+    create_directory,
+    find_file,
+    hash_file,
+    sync_directory,
+    write_durably,
+)
 
 Result = TypeVar("Result")
 
@@ -50,6 +60,9 @@ class _Checkpoint(msgspec.Struct):
     result_hashes: list[str] = []  # each names a file with the results of some tasks
     file_hashes: dict[str, str] = {}
     object_names: set[str] = set()  # of the tasks' files in an object store
+    file_names: dict[str, str] = {}  # by task
+    # Once files are deleted: whether the tasks that read them were those of a distributed engine.
+    was_distributed: bool | None = None
 
 
 class TaskRunner:
@@ -84,7 +97,7 @@ class TaskRunner:
             self._checkpoint, self._stored = self._read_checkpoint(fingerprint)
         except (FileNotFoundError, ValueError, *DECODE_ERRORS):
             self._checkpoint, self._stored = _Checkpoint(fingerprint or ""), {}
-            if checkpoint_path.exists():
+            if find_file(checkpoint_path):
                 checkpoint_path.unlink()
                 sync_directory(checkpoint_path.parent)
         kept_names = {*self._checkpoint.result_hashes, *self._checkpoint.file_hashes}
@@ -102,7 +115,8 @@ class TaskRunner:
     ) -> Generator[Completed[Result], None, None]:
         """Yield function(path, *task.arguments) in order. path is free for the task's file.
 
-        path is always local. Later tasks pass Completed.path to read_sections.
+        path is always local. Its stem identifies the task, like that of Completed.path, which
+        later tasks pass to read_sections.
         A checkpoint's result is decoded by the return annotation, and used if it is_intact.
         """
         stage_hash = hash_value((self._checkpoint.fingerprint, function.__name__, stage_identity))
@@ -111,7 +125,7 @@ class TaskRunner:
             result = decode_value(self._stored.pop(key), typing.get_type_hints(function)["return"])
             if is_intact(result):
                 self._results[key] = result
-                self.restored_paths.add(self._file_directory / key)
+                self.restored_paths.add(self._get_path(key))
         arguments = [
             (function, self._file_directory / key, *task.arguments)
             for key, task in zip(keys, tasks, strict=True)
@@ -120,14 +134,18 @@ class TaskRunner:
         with closing(self.engine.map_tasks(_run_task, arguments)) as results:
             for key in keys:
                 if key not in self._results:
-                    self._results[key], has_object = next(results)
+                    result, name = next(results)
                     with self._lock:
-                        if has_object:
-                            self._checkpoint.object_names.add(key)
+                        self._results[key], self._checkpoint.file_names[key] = result, name or key
+                        if name and isinstance(self._file_directory, S3Path):
+                            self._checkpoint.object_names.add(name)
                         self._unsaved_keys.append(key)
                         if is_checkpoint_due(self._start_s, self._saved_s):
                             self._save_checkpoint()
-                yield Completed(self._results[key], self._file_directory / key)
+                yield Completed(self._results[key], self._get_path(key))
+
+    def _get_path(self, key: str) -> Path:
+        return self._file_directory / self._checkpoint.file_names[key]
 
     def split_batches(self, paths: list[Path]) -> list[list[Path]]:
         """Return groups of paths that are few enough for one task to read."""
@@ -136,17 +154,19 @@ class TaskRunner:
 
     def list_paths(self) -> set[Path]:
         """Return Completed.path of all tasks so far."""
-        return {self._file_directory / key for key in self._results}
+        return set(map(self._get_path, self._results))
 
     def delete_files(self, paths: Sequence[Path]) -> None:
         """Delete the files of tasks. Every task that reads one of them must have run.
 
         Objects are deleted in the background, and the caller deletes those that remain at the end.
         """
-        hashes = [self._checkpoint.file_hashes.pop(path.name, None) for path in paths]
+        for path in paths:
+            self._checkpoint.file_hashes.pop(path.name, None)
         objects = [path for path in paths if path.name in self._checkpoint.object_names]
         self._checkpoint.object_names -= {path.name for path in objects}
-        if any(hashes) or (objects and self._checkpoint.result_hashes):
+        self._checkpoint.was_distributed = self.engine.is_distributed
+        if self._checkpoint.result_hashes:
             self._save_checkpoint(frozenset(paths))
         if isinstance(self._file_directory, S3Path):
             starts = range(0, len(objects), _DELETION_BATCH_SIZE)
@@ -159,11 +179,11 @@ class TaskRunner:
         checkpoint, keys, self._unsaved_keys = self._checkpoint, self._unsaved_keys, []
         if not checkpoint.fingerprint:
             return
-        for path in {self._directory / key for key in keys} - skipped_paths:
-            if path.exists():
+        for path in {self._directory / checkpoint.file_names[key] for key in keys} - skipped_paths:
+            if find_file(path):
                 with path.open("rb") as file:
                     os.fsync(file.fileno())
-                checkpoint.file_hashes[path.name] = hash_file(path)
+                checkpoint.file_hashes[path.name] = path.suffix.removeprefix(".")
         content = msgspec.msgpack.encode({key: encode_value(self._results[key]) for key in keys})
         checkpoint.result_hashes.append(hashlib.sha256(content).hexdigest())
         write_durably(self._directory / checkpoint.result_hashes[-1], content)
@@ -179,7 +199,10 @@ class TaskRunner:
         hashes = {name: hash_file(self._directory / name) for name in checkpoint.file_hashes}
         if (checkpoint.fingerprint, checkpoint.file_hashes) != (fingerprint, hashes):
             raise ValueError(f"{self._checkpoint_path} is of another command or of other files")
-        if checkpoint.object_names - {path.name for path in self._file_directory.iterdir()}:
+        if checkpoint.was_distributed not in (None, self.engine.is_distributed):
+            raise ValueError(f"{self._checkpoint_path} lacks the inputs of this engine's tasks")
+        paths = self._file_directory.iterdir() if checkpoint.object_names else ()
+        if checkpoint.object_names - {path.name for path in paths if path.stat().st_size}:
             raise ValueError(f"{self._file_directory} lacks files of {self._checkpoint_path}")
         for name in checkpoint.result_hashes:
             content = (self._directory / name).read_bytes()
@@ -189,15 +212,27 @@ class TaskRunner:
         return checkpoint, results
 
 
-def _run_task(function: Callable[..., Result], path: Path, *arguments: Any) -> tuple[Result, bool]:
-    """Also returns whether the task's file was uploaded."""
-    if not isinstance(path, S3Path):
-        return function(path, *arguments), False
-    with create_task_directory() as directory:
-        result = function(local_path := directory / path.name, *arguments)
-        if has_file := local_path.exists():
-            upload_task_file(local_path, path)
-        return result, has_file
+def _run_task(function: Callable[..., Result], path: Path, *arguments: Any) -> tuple[Result, str]:
+    """Also returns the name of the task's file, which is empty if the task wrote none."""
+    with (
+        create_task_directory() if isinstance(path, S3Path) else nullcontext(path.parent) as parent
+    ):
+        result = function(written := parent / f"{path.name}.{secrets.token_hex(8)}", *arguments)
+        if find_file(written) is None:
+            return result, ""
+        target = path.with_suffix(f".{hash_file(written)}")
+        if isinstance(target, S3Path):
+            upload_task_file(written, target)
+        else:
+            try:
+                target.hardlink_to(written)
+            except FileExistsError:  # a checkpoint may have made that file durable
+                written.unlink()
+            except OSError:  # the file system has no hard links
+                written.replace(target)
+            else:
+                written.unlink()
+        return result, target.name
 
 
 def _delete_files(paths: Sequence[Path]) -> None:

@@ -17,22 +17,35 @@ from exactring.datasets.output_directories import (
     move_content,
     needs_inner_staging,
 )
+from exactring.datasets.package import encode_update_checksums
 from exactring.datasets.parts import PART_NAME_PATTERN, PARTS_NAME, list_part_names
+from exactring.datasets.regular_files import DATASET_CHECKSUMS_NAME
 from exactring.engines.engine import ClusterError
-from exactring.engines.parallel import OrderedPool
+from exactring.engines.task_objects import use_secret
 from exactring.errors import InputError
 from exactring.ingest.part_owners import PartOwner, assign_part_owner, delete_uncommitted_parts
-from exactring.object_store import S3Path, StoreUnavailableError
+from exactring.object_store import (
+    AccessDeniedError,
+    S3Path,
+    is_directory,
+    is_regular_file,
+)
 from exactring.object_store.client import open_client
 from exactring.object_store.exclusive_upload import DirectoryUpload
-from exactring.system.files import create_directory, sync_directory, write_durably
+from exactring.object_store.temporary_objects import (
+    discard_directories_or_warn,
+    is_deletion_allowed,
+    list_temporary_objects,
+    open_temporary_directory,
+)
+from exactring.object_store.transient_errors import is_failed_read
+from exactring.system.files import create_directory, find_file, sync_directory, write_durably
 from exactring.system.locks import DirectoryLock
 
 STAGED_DATASET_NAME = "dataset"
 CHECKPOINT_NAME = "checkpoint"  # in the staging directory, once it has work to resume
 _TASKS_NAME = ".exactring-tasks"  # in an output in an object store, until it is complete
-_DELETION_THREAD_COUNT = 8
-_IO_ERRORS = OSError, StoreUnavailableError, ClusterError
+_MAX_DELETION_ATTEMPT_COUNT = 10
 TaskUpload = Callable[[DirectoryUpload], Set[str]]  # returns the names of its files
 _DATASET_FILE_NAME = re.compile(
     r"(records|index)\.bin|(vocabulary|keys)-\d+\.txt|keys-\d+\.index"
@@ -40,6 +53,9 @@ _DATASET_FILE_NAME = re.compile(
     r"|(excluded|exclusions)-[0-9a-f]{64}\.(bin|zlib)"
 )
 _PART_NAME = re.compile(PART_NAME_PATTERN)
+# The files of a package name these by their content, so they are deleted after its replacement.
+_TABLE_NAME = re.compile(r"exclusions-[0-9a-f]{64}\.(bin|zlib)")
+_FIXED_NAME = re.compile(rf"(?!{_TABLE_NAME.pattern})(?:{_DATASET_FILE_NAME.pattern})")
 
 
 @contextmanager
@@ -47,7 +63,8 @@ def stage_dataset(output: Path, task_uploads: Sequence[TaskUpload] = ()) -> Iter
     """Yield a local directory, whose STAGED_DATASET_NAME becomes output without an exception.
 
     The directory may have the files of an interrupted command.
-    If output holds the same dataset, its files, which may be damaged, are replaced. Each of
+    If output holds the same dataset, its files, which may be damaged, are replaced; readers see
+    the earlier package until the new one is complete. Each of
     task_uploads, which the caller may extend meanwhile, adds files to an object store.
     """
     target = output.resolve()
@@ -62,9 +79,9 @@ def stage_dataset(output: Path, task_uploads: Sequence[TaskUpload] = ()) -> Iter
                 except Exception as error:
                     if not is_io_error(error):  # else a delayed request may still commit them
                         delete_uncommitted_parts(owner, output.resolve())
-                        _delete_task_objects(get_task_directory(output, owner))
+                        _delete_task_objects(output.resolve(), owner.name_prefix)
                     raise
-                _delete_task_objects(output.resolve() / _TASKS_NAME)  # also of abandoned commands
+                _delete_task_objects(output.resolve())  # also of abandoned commands
             else:
                 yield root
                 _move_dataset(root / STAGED_DATASET_NAME, output)
@@ -77,27 +94,48 @@ def get_part_directory(output: Path, staging_root: Path) -> Path:
     return output.resolve() if isinstance(output, S3Path) else staging_root / STAGED_DATASET_NAME
 
 
-def get_task_directory(output: S3Path, owner: PartOwner) -> S3Path:
-    """Return where the tasks of a distributed engine exchange their files."""
-    return output.resolve() / _TASKS_NAME / owner.name_prefix
+@contextmanager
+def open_task_directory(output: S3Path, owner: PartOwner) -> Iterator[S3Path]:
+    """Yield where the tasks of a distributed engine exchange their files. stage_dataset deletes it.
+
+    If the policy denies deletions, emptied objects remain, so it is then beside output if it can.
+    """
+    roots = _list_task_roots(output.resolve())
+    directory = roots[0 if is_deletion_allowed(roots[0]) else -1] / owner.name_prefix
+    try:
+        list_temporary_objects(directory.parent)
+        open_temporary_directory(directory)
+    except AccessDeniedError:
+        open_temporary_directory(directory := roots[0] / owner.name_prefix)
+    with use_secret(directory, owner.secret):
+        yield directory
 
 
-def _delete_task_objects(directory: S3Path) -> None:
-    """Ignores errors of the store: the next commit deletes the remaining objects."""
-    with suppress(InputError, *_IO_ERRORS), OrderedPool(_DELETION_THREAD_COUNT) as pool:
-        list(pool.map_items(S3Path.unlink, filter(S3Path.is_file, directory.rglob("*"))))
+def _list_task_roots(target: S3Path) -> list[S3Path]:
+    siblings = [parent / f".{target.name}{_TASKS_NAME}" for parent in target.parents[:1]]
+    return [target / _TASKS_NAME, *siblings]
+
+
+def _delete_task_objects(target: S3Path, name_prefix: str = "") -> None:
+    """Without name_prefix, delete those of all commands."""
+    for directory in (root / name_prefix for root in _list_task_roots(target)):
+        discard_directories_or_warn(directory)
 
 
 def is_io_error(error: BaseException) -> bool:
     """Return whether error is no fault of the rows or options, so that a retry may succeed."""
-    return isinstance(error, _IO_ERRORS) or isinstance(error.__cause__, _IO_ERRORS)
+    return any(
+        isinstance(item, ClusterError | TimeoutError) or is_failed_read(item)
+        for item in (error, error.__cause__)
+        if item is not None
+    )
 
 
 def check_dataset_output(output: Path) -> None:
     target = output.resolve()
     check_outside_bundles(target, f"--output {output}")
     try:
-        if not (target / MANIFEST_NAME).is_file() and _has_other_content(target):
+        if not is_regular_file(target / MANIFEST_NAME) and _has_other_content(target):
             raise InputError(f"--output {output} exists and is not a dataset")
     except OSError as error:
         raise InputError(f"cannot write --output {output}: {error}") from error
@@ -108,9 +146,17 @@ def _move_dataset(staging: Path, output: Path) -> None:
     _delete_other_files(staging, _PART_NAME, list_part_names(staging))
     if _check_existing_dataset(output, staging) or staging.parent.parent == target:
         names = {path.name for path in staging.iterdir()}
-        _delete_other_files(target, _DATASET_FILE_NAME, names)  # such as a withdrawn exclusion's
+        if content := encode_update_checksums(target, staging):
+            write_durably(target / DATASET_CHECKSUMS_NAME, content)
+        for name in sorted(names - {DATASET_CHECKSUMS_NAME, MANIFEST_NAME}):
+            (staging / name).replace(target / name)
+        sync_directory(target)
+        _delete_other_files(target, _FIXED_NAME, names)  # such as a withdrawn exclusion's
+        sync_directory(target)
         move_content(staging, target, MANIFEST_NAME)
-        _delete_other_files(target, _PART_NAME, names)
+        for pattern in _PART_NAME, _TABLE_NAME:
+            _delete_other_files(target, pattern, names)
+        sync_directory(target)
     else:
         staging.rename(target)
         sync_directory(target)
@@ -128,14 +174,19 @@ def _upload_dataset(
 ) -> None:
     target = output.resolve()
     _check_existing_dataset(output, staging)
-    upload = DirectoryUpload(staging, target, INDEX_NAME, MANIFEST_NAME, _DATASET_FILE_NAME)
+    upload = DirectoryUpload(
+        staging, target, INDEX_NAME, MANIFEST_NAME, _FIXED_NAME, DATASET_CHECKSUMS_NAME
+    )
     upload.claim_target()
-    if (staging / PARTS_NAME).exists() and owner.has_later_commit(target):
+    if content := encode_update_checksums(target, staging):
+        upload.upload_content(DATASET_CHECKSUMS_NAME, content)
+    if find_file(staging / PARTS_NAME) and owner.has_later_commit(target):
         write_durably(staging / PARTS_NAME, (target / PARTS_NAME).read_bytes())
     part_names = list_part_names(staging)
     _delete_other_files(staging, _PART_NAME, part_names)
     # Listed before the commit, so that they include no part of a command that starts after it.
-    unused_names = upload.list_objects(_PART_NAME) - part_names
+    unused_names = upload.list_objects(re.compile(f"{PART_NAME_PATTERN}|{_TABLE_NAME.pattern}"))
+    unused_names -= {*part_names, *os.listdir(staging)}
 
     def run_tasks() -> set[str]:
         return {name for call in task_uploads for name in call(upload)}
@@ -171,17 +222,29 @@ def lock_work_directory(root: Path) -> Iterator[Path]:
         except BaseException as error:
             is_resumable = is_io_error(error) or not isinstance(error, Exception)
             if not (is_resumable and (root / CHECKPOINT_NAME).exists()):
-                shutil.rmtree(root, ignore_errors=True)
+                _delete_work_directory(root)
             raise
-        shutil.rmtree(root, ignore_errors=True)
+        _delete_work_directory(root)
+
+
+def _delete_work_directory(root: Path) -> None:
+    """It has raw values. A late task may add a file meanwhile, and a power loss restore all."""
+    with suppress(OSError):  # the command's outcome stands, and the next one deletes root
+        for _ in range(_MAX_DELETION_ATTEMPT_COUNT):
+            shutil.rmtree(root, ignore_errors=True)
+            if find_file(root) is None:
+                break
+        sync_directory(root.parent)
 
 
 def _has_other_content(target: Path) -> bool:
     """An interrupted upload leaves files of a dataset without its manifest."""
-    if not target.is_dir():
-        return target.is_nonempty_object() if isinstance(target, S3Path) else target.exists()
+    if not is_directory(target):
+        return (
+            target.is_nonempty_object() if isinstance(target, S3Path) else bool(find_file(target))
+        )
     paths = list(target.iterdir()) if isinstance(target, S3Path) else list_content(target)
-    if isinstance(target, S3Path) or (target / INNER_STAGING_NAME).is_dir():
+    if isinstance(target, S3Path) or is_directory(target / INNER_STAGING_NAME):
         names = (path.name for path in paths if not _PART_NAME.fullmatch(path.name))
         return not all(map(_DATASET_FILE_NAME.fullmatch, {*names} - {_TASKS_NAME}))
     return bool(paths)
@@ -189,7 +252,7 @@ def _has_other_content(target: Path) -> bool:
 
 def _check_existing_dataset(output: Path, staging: Path) -> bool:
     """Return whether output holds a dataset. Raises InputError unless it is that of staging."""
-    if not (output / MANIFEST_NAME).is_file():
+    if not is_regular_file(output / MANIFEST_NAME):
         return False
     if (output / MANIFEST_NAME).read_bytes() != (staging / MANIFEST_NAME).read_bytes():
         raise InputError(

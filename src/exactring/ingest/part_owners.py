@@ -16,6 +16,7 @@ from exactring.datasets.parts import list_part_names
 from exactring.errors import InputError
 from exactring.object_store import S3Path, StoreUnavailableError
 from exactring.object_store.operations import read_version
+from exactring.object_store.temporary_objects import discard_object
 from exactring.system.decoding import DECODE_ERRORS
 from exactring.system.files import write_durably
 
@@ -25,6 +26,7 @@ _OWNER_NAME = "part-owner.json"  # in the staging directory, so that a resumed c
 class PartOwner(msgspec.Struct, frozen=True):
     name_prefix: str = ""  # hexadecimal digits; none for a local output
     commit_writer: str | None = None  # of the output's manifest when the command started
+    secret: bytes = b""  # encrypts the objects that its tasks exchange
 
     def has_later_commit(self, target: S3Path) -> bool:
         """Return whether a commit since the command's start may be deleting its parts."""
@@ -41,8 +43,8 @@ def read_part_owner(staging_root: Path) -> PartOwner:
 def assign_part_owner(staging_root: Path, target: S3Path) -> PartOwner:
     """Return that of an interrupted command if its parts can still be committed, or a new one."""
     owner, commit_writer = read_part_owner(staging_root), _read_commit_writer(target)
-    if not owner.name_prefix or owner.commit_writer != commit_writer:
-        owner = PartOwner(secrets.token_hex(8), commit_writer)
+    if not owner.secret or owner.commit_writer != commit_writer:
+        owner = PartOwner(secrets.token_hex(8), commit_writer, secrets.token_bytes(32))
         write_durably(staging_root / _OWNER_NAME, msgspec.json.encode(owner))
     return owner
 
@@ -52,7 +54,7 @@ def delete_uncommitted_parts(owner: PartOwner, target: S3Path) -> None:
     with suppress(InputError, OSError, StoreUnavailableError):
         if names := {path.name for path in target.glob(f"part-{owner.name_prefix}*.bin")}:
             for name in names - list_part_names(target):
-                (target / name).unlink()
+                discard_object(target / name)
 
 
 def _read_commit_writer(target: S3Path) -> str | None:

@@ -25,7 +25,7 @@ from exactring.ingest.dataset_output import (
     CHECKPOINT_NAME,
     STAGED_DATASET_NAME,
     TaskUpload,
-    get_task_directory,
+    open_task_directory,
     stage_dataset,
 )
 from exactring.ingest.encode.commit import write_records
@@ -57,7 +57,7 @@ from exactring.ingest.sources.worker_paths import locate_sources
 from exactring.ingest.value_rules import build_value_rules
 from exactring.object_store import S3Path
 from exactring.object_store.block_downloads import DamagedDownloadError
-from exactring.system.files import create_directory
+from exactring.system.files import create_directory, list_directory
 
 _TASKS_NAME, _SCRATCH_NAME = "tasks", "scratch"  # in the staging directory
 
@@ -109,6 +109,7 @@ def _run_stages(
         parent.adopt_options(options) if parent else (options, build_value_rules(options))
     )
     with (
+        ExitStack() as outer_stack,  # task_uploads run at the end of stage_dataset
         stage_dataset(output, task_uploads) as root,
         downloads.confirm_errors(engine),
         ExitStack() as stack,
@@ -133,7 +134,7 @@ def _run_stages(
         fingerprint = compute_fingerprint(sources, (options, dialect, inherited, original))
         owner, store_directory = read_part_owner(root), None
         if engine.is_distributed and isinstance(output, S3Path):
-            store_directory = get_task_directory(output, owner)
+            store_directory = outer_stack.enter_context(open_task_directory(output, owner))
         runner = TaskRunner(
             engine, root / _TASKS_NAME, root / CHECKPOINT_NAME, fingerprint, store_directory
         )
@@ -240,7 +241,7 @@ def _run_stages(
 def _reset_staging(root: Path) -> tuple[Path, Path]:
     """Return the staged dataset and the scratch directory, without what no checkpoint names."""
     directory, scratch_directory = root / STAGED_DATASET_NAME, root / _SCRATCH_NAME
-    for path in scratch_directory, *root.glob("*.part"):
+    for path in scratch_directory, *list_directory(root, "*.part"):
         shutil.rmtree(path, ignore_errors=True)
     create_directory(directory)
     scratch_directory.mkdir(0o700)

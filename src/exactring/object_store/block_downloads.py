@@ -1,5 +1,6 @@
 """Downloads that a later pass over the same bytes confirms, instead of an immediate second one."""
 
+import errno
 import itertools
 import os
 import threading
@@ -86,5 +87,8 @@ class BlockDownloads:
             if (offset := len(self._slots) * BLOCK_BYTES) > MAX_CACHE_BYTES:
                 offset, _ = self._slots.pop(next(iter(self._slots)))
             if os.pwrite(self._descriptor, content, offset) < len(content):
-                raise OSError(f"the temporary directory has no space for a block of {key[0].name}")
+                raise OSError(
+                    errno.ENOSPC,
+                    f"the temporary directory has no space for a block of {key[0].name}",
+                )
             self._slots[key] = offset, len(content)

@@ -24,6 +24,7 @@ from exactring.object_store.client import (
 from exactring.object_store.paths import S3Path
 from exactring.object_store.streamed_upload import StreamedUpload
 from exactring.system.background import ThreadExecutor
+from exactring.system.files import walk_files
 
 _READ_BYTES = 16 << 20
 
@@ -63,7 +64,8 @@ class DirectoryUpload:
     """Uploads the files below source to target.
 
     The small file first_name goes first, and last_name, which marks target complete, goes last.
-    Other objects whose relative path matches leftover_pattern are deleted.
+    Other objects whose relative path matches leftover_pattern are deleted. checksums_name, if
+    source has it, goes after that deletion.
     """
 
     def __init__(
@@ -73,10 +75,11 @@ class DirectoryUpload:
         first_name: str,
         last_name: str,
         leftover_pattern: re.Pattern[str],
+        checksums_name: str = "",
     ) -> None:
         self._source, self._target, self._pattern = source, target, leftover_pattern
         self._first_name, self._last_name, self._writer = first_name, last_name, uuid.uuid4().hex
-        self._is_claimed = False
+        self._checksums_name, self._is_claimed = checksums_name, False
         self._streams: dict[str, StreamedUpload] = {}
 
     def start_stream(self, name: str) -> StreamedUpload:
@@ -98,14 +101,14 @@ class DirectoryUpload:
         Each of stored_names must be in target already, unless it is below source. run_tasks is
         called during the uploads, and returns the names of upload_task_file.
         """
-        paths = (path for path in self._source.rglob("*") if path.is_file())
+        paths = walk_files(self._source)
         names = {path.relative_to(self._source).as_posix() for path in paths} | {*self._streams}
         if not self._is_claimed:
             self.claim_target()
 
         def upload_own_files() -> None:
             self._check_stored_objects(stored_names - names)
-            for name in sorted(names - {self._first_name, self._last_name}):
+            for name in sorted(names - {self._first_name, self._last_name, self._checksums_name}):
                 self._upload_file(name, self._check_ownership)
                 self._confirm_uploads({name})
 
@@ -118,6 +121,9 @@ class DirectoryUpload:
                 future.result()
             names |= task_names
         self.delete_objects(self.list_objects(self._pattern) - names)
+        for name in names & {self._checksums_name}:
+            self._upload_file(name, self._check_ownership)
+            self._confirm_uploads({name})
         self._upload_file(self._last_name, self._check_ownership)
         for name in names:  # a store may ignore the conditions
             self._check_ownership(name)
@@ -135,6 +141,16 @@ class DirectoryUpload:
 
         with contextlib.suppress(FileExistsError):
             _upload_conditionally(path, source, self._writer, check_state)
+
+    def upload_content(self, name: str, content: bytes) -> None:
+        """Replace one object, after claim_target."""
+        self._upload_content(self._target / name, content, self._writer)
+
+    def _upload_content(self, path: S3Path, content: bytes, writer: str) -> None:
+        with tempfile.NamedTemporaryFile(prefix="exactring-") as file:
+            file.write(content)
+            file.flush()
+            _upload_conditionally(path, Path(file.name), writer, self._check_ownership)
 
     def _confirm_uploads(self, names: Set[str]) -> None:
         try:
@@ -175,10 +191,7 @@ class DirectoryUpload:
 
         self._upload_file(self._first_name, read_previous_claim)
         if self._has_other_result():  # the previous owner finished during that request
-            with tempfile.NamedTemporaryFile(prefix="exactring-") as file:
-                file.write(previous_content)
-                file.flush()
-                _upload_conditionally(path, Path(file.name), previous_writer, self._check_ownership)
+            self._upload_content(path, previous_content, previous_writer)
             raise self._build_conflict_error()
         self._is_claimed = True
 

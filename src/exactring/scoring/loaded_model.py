@@ -3,20 +3,21 @@
 import logging
 from collections import deque
 from collections.abc import Iterable, Iterator, Sequence
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 from typing import Any, NamedTuple, Self
 
 import numpy as np
 import pyarrow as pa
 
-from exactring.cluster.run_reader import is_url
+from exactring.cluster.run_reader import find_client, is_url, open_run
 from exactring.compat.dispatch import open_input_encoder
+from exactring.datasets.bundle_files import is_bundle
 from exactring.datasets.package import hash_package
 from exactring.engines.engine import load_shared
 from exactring.engines.parallel import OrderedPool
 from exactring.engines.shared_files import load_on_machine
-from exactring.errors import InputError
+from exactring.errors import ExactringError, InputError
 from exactring.ingest.distributions.drift import DriftError
 from exactring.ingest.encode.new_rows import EncodedRows, RowOptions
 from exactring.ingest.options import Dialect, normalize_name
@@ -24,6 +25,7 @@ from exactring.ingest.sources.chunk import Column
 from exactring.ingest.sources.listing import Inputs, Warn, list_sources
 from exactring.job.spec import Job
 from exactring.object_store import parse_path
+from exactring.saved_state.save_pin import pin_save
 from exactring.saved_state.sources import Snapshot, Source, Step, open_saved_run
 from exactring.scoring.attribution import NO_REASON, Explainer, select_reasons
 from exactring.scoring.baseline import build_baseline
@@ -245,9 +247,12 @@ class RemoteModel(ModelPackage):
     def __init__(
         self, run: str, credentials: Path | None, step: Step, thread_count: int | None
     ) -> None:
-        source = open_saved_run(run, credentials, step)
-        job, head = source.read_snapshot(lambda item: (item.job, item.entries[-1]))
-        super().__init__(source, job, head, thread_count, loads_vocabularies=False)
+        with ExitStack() as stack:
+            step = stack.enter_context(_pin_step(run, credentials, step))
+            source = open_saved_run(run, credentials, step)
+            job, head = source.read_snapshot(lambda item: (item.job, item.entries[-1]))
+            super().__init__(source, job, head, thread_count, loads_vocabularies=False)
+            self._pins = stack.pop_all()
         self._location = _ModelLocation(
             run if is_url(run) else str(parse_path(run).absolute()),
             credentials and credentials.absolute(),
@@ -256,6 +261,13 @@ class RemoteModel(ModelPackage):
             (self.weights_hash, self.package_hash),
         )
 
+    def __exit__(self, *_: object) -> None:
+        super().__exit__()
+        self._pins.close()
+
+    def __getstate__(self) -> dict[str, Any]:
+        return vars(self) | {"_pins": ExitStack()}
+
     def load_weights(self) -> LoadedModel:
         model: LoadedModel = load_shared(load_on_machine, _ModelLocation.load_model, self._location)
         return model
@@ -263,6 +275,21 @@ class RemoteModel(ModelPackage):
     def list_paths(self) -> list[Path]:
         run, credentials, *_ = self._location
         return [path for path in (None if is_url(run) else parse_path(run), credentials) if path]
+
+
+@contextmanager
+def _pin_step(run: str, credentials: Path | None, step: Step) -> Iterator[Step]:
+    """Yield the step to read. A live run keeps it for the machines that load the model later."""
+    with ExitStack() as stack:
+        with suppress(ExactringError):  # only a read of a deleted save then fails
+            is_run = step != "best" and (is_url(run) or not is_bundle(parse_path(run)))
+            if is_run and (client := find_client(open_run(run, credentials))):
+                status = client.read_status()
+                is_live = status.state not in ("stopped", "finished", "failed")
+                if is_live and status.saved_step is not None and step in (None, status.saved_step):
+                    pinned_step = stack.enter_context(pin_save(client, status.saved_step))
+                    step = pinned_step if step is None else step
+        yield step
 
 
 def open_model(

@@ -1,6 +1,7 @@
 """The output file of `predict`."""
 
 import functools
+import io
 import itertools
 import logging
 import os
@@ -28,7 +29,7 @@ from exactring.ingest.sources.chunk import Column
 from exactring.ingest.sources.listing import list_sources, select_snapshot
 from exactring.ingest.sources.stored_fields import find_stored_fields
 from exactring.ingest.sources.worker_paths import locate_sources
-from exactring.saved_state.outputs import check_output_file, report_write_errors, write_output_file
+from exactring.saved_state.outputs import check_output_file, report_write_errors
 from exactring.scoring import prediction_parts
 from exactring.scoring.graph import ScoringGraph, open_scoring_engine
 from exactring.scoring.loaded_model import ModelPackage, ScoredRows
@@ -130,7 +131,7 @@ def write_predictions(
     With scheduler, a Parquet output is a directory.
     """
     is_csv = output_path.suffix.lower() == ".csv"
-    is_replaceable = None if scheduler is None or is_csv else prediction_parts.has_only_parts
+    is_replaceable = None if is_csv else prediction_parts.has_only_parts
     check_output_file(
         output_path, (".parquet", ".csv"), _OUTPUT_SIGNATURE, input_paths, is_replaceable
     )
@@ -152,7 +153,7 @@ def write_predictions(
             stored_fields=fields,
         )
         if engine is None:
-            with write_output_file(output_path) as file:
+            with prediction_parts.write_single_file(output_path) as file:
                 parts = model.load_weights().score_rows(sources, **options._asdict())
                 if first := next(parts, None):
                     types = [column.cells.type for column in first[0].copied_columns]
@@ -188,9 +189,10 @@ def _write_in_tasks(engine: Engine, graph: ScoringGraph, output: _OutputFormat, 
         results = graph.run_tasks(write_part, (output.reason_count, output.is_csv), root, is_intact)
         parts = list(map(prediction_parts.decode_part, results))
         if engine.is_distributed and not output.is_csv:
-            prediction_parts.commit_parts(engine, parts, directory, path)
+            output.join_parts((), empty_part := io.BytesIO())
+            prediction_parts.commit_parts(parts, directory, path, empty_part.getvalue())
         else:
-            with write_output_file(path) as file:
+            with prediction_parts.write_single_file(path) as file:
                 output.join_parts([directory / part.name for part in parts], file)
     return sum(part.row_count for part in parts)
 

@@ -4,8 +4,9 @@ Tasks write only to a hidden directory, so a late repetition of one cannot chang
 """
 
 import re
+import secrets
 import shutil
-from collections.abc import Callable, Iterator, Sequence, Set
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import BinaryIO
@@ -13,25 +14,31 @@ from typing import BinaryIO
 import msgspec
 
 from exactring.engines.engine import Engine
-from exactring.engines.parallel import OrderedPool
 from exactring.engines.shared_files import create_task_directory
-from exactring.errors import ExactringError, InputError
+from exactring.errors import InputError
 from exactring.ingest.dataset_output import is_io_error
-from exactring.object_store import S3Path
-from exactring.object_store.exclusive_upload import upload_checked_file
-from exactring.object_store.operations import copy_object
+from exactring.object_store import S3Path, is_directory
+from exactring.object_store.temporary_objects import (
+    discard_directories_or_warn,
+    open_temporary_directory,
+    upload_temporary_file,
+)
+from exactring.saved_state.outputs import write_output_file
+from exactring.scoring import prediction_objects
+from exactring.scoring.prediction_objects import INCOMPLETE_NAME, build_part_name
 from exactring.system.files import (
     create_directory,
+    find_file,
     open_output,
     replace_durably,
     sync_directory,
+    write_durably,
 )
 
-# It is no Parquet file, so that every reader refuses a directory whose commit has not ended.
-INCOMPLETE_NAME = "incomplete.parquet"
-_OUTPUT_NAME = re.compile(rf"part-\d+-[0-9a-f]{{16}}\.parquet|{re.escape(INCOMPLETE_NAME)}")
-_BATCH_SIZE = 8  # requests of one task
-_DELETION_THREAD_COUNT = 16
+_OUTPUT_NAME = re.compile(
+    rf"part-\d+-[0-9a-f]{{16}}\.parquet|([0-9a-f]{{16}}-)?{re.escape(INCOMPLETE_NAME)}"
+)
+_OWNER_NAME = "owner"  # in the work directory, so that a resumed command finds its parts
 
 
 class Part(msgspec.Struct, frozen=True):
@@ -48,16 +55,19 @@ def open_directory(engine: Engine, output: Path, work_directory: Path) -> Iterat
         engine.set_exchange_directory(directory)
         yield directory
         return
-    engine.set_exchange_directory(directory := output.with_name(f".{output.name}.partial"))
+    if find_file(owner_path := work_directory / _OWNER_NAME) is None:
+        write_durably(owner_path, secrets.token_bytes(8))
+    root = output.with_name(f".{output.name}.partial")
+    open_temporary_directory(directory := root / owner_path.read_bytes().hex())
+    engine.set_exchange_directory(directory)
     try:
         yield directory
     except Exception as error:
         if not is_io_error(error):
-            with suppress(ExactringError):
-                delete_objects(directory)
+            discard_directories_or_warn(directory)
         raise
-    with suppress(ExactringError):  # the next commit deletes the remaining objects
-        delete_objects(directory)
+    # The commit of a directory has discarded those of the other commands.
+    discard_directories_or_warn(root if output.suffix.lower() == ".csv" else directory)
 
 
 def write_part(path: Path, write_rows: Callable[[BinaryIO], int]) -> bytes:
@@ -66,7 +76,7 @@ def write_part(path: Path, write_rows: Callable[[BinaryIO], int]) -> bytes:
         with create_task_directory() as directory:
             with open_output(directory / path.name, "xb") as file:
                 counts = write_rows(file), file.tell()
-            upload_checked_file(path, directory / path.name)
+            upload_temporary_file(path, directory / path.name)
     else:
         with replace_durably(path) as file:
             counts = write_rows(file), file.tell()
@@ -86,15 +96,18 @@ def has_only_parts(directory: Path) -> bool:
     return all(_OUTPUT_NAME.fullmatch(path.name) for path in directory.iterdir())
 
 
-def commit_parts(engine: Engine, parts: Sequence[Part], directory: Path, output: Path) -> None:
-    """Replace output by a directory with parts, which are in directory, in the order of names."""
-    width = max(5, len(str(len(parts))))
-    names = {f"part-{i:0{width}d}-{part.name[:16]}.parquet": part for i, part in enumerate(parts)}
-    if output.is_dir() and not has_only_parts(output):
-        raise InputError(f"--output {output} has gained other files")
+def commit_parts(parts: Sequence[Part], directory: Path, output: Path, empty_part: bytes) -> None:
+    """Replace output by a directory with parts, which are in directory, in the order of names.
+
+    empty_part is a file of the same columns without rows.
+    """
+    _check_parts(output)
     if isinstance(output, S3Path):
-        _commit_objects(engine, names, directory, output)
+        assert isinstance(directory, S3Path)
+        sizes = {part.name: part.byte_count for part in parts}
+        prediction_objects.commit_objects(directory, sizes, output, empty_part)
         return
+    names = {build_part_name(i, len(parts), part.name): part for i, part in enumerate(parts)}
     staging, replaced = directory.with_name("output"), directory.with_name("replaced")
     for path in staging, replaced:
         shutil.rmtree(path, ignore_errors=True)
@@ -108,32 +121,26 @@ def commit_parts(engine: Engine, parts: Sequence[Part], directory: Path, output:
     sync_directory(output.parent)
 
 
-def _commit_objects(
-    engine: Engine, parts: dict[str, Part], directory: Path, output: S3Path
-) -> None:
-    (output / INCOMPLETE_NAME).write_bytes(b"`exactring predict` has not finished; run it again\n")
-    if output.is_nonempty_object():
-        output.unlink()
-    # The sources go first, so that no late copy of an earlier command adds a part.
-    delete_objects(directory, {part.name for part in parts.values()})
-    delete_objects(output, {*parts, INCOMPLETE_NAME})
-    pairs = [(directory / part.name, output / name) for name, part in parts.items()]
-    starts = range(0, len(pairs), _BATCH_SIZE)
-    list(engine.map_tasks(_copy_objects, [(pairs[x : x + _BATCH_SIZE],) for x in starts]))
-    sizes = list_part_sizes(output)
-    sizes.pop(INCOMPLETE_NAME, None)
-    if sizes != {name: part.byte_count for name, part in parts.items()}:
-        raise InputError(f"--output {output} was written by another command")
-    (output / INCOMPLETE_NAME).unlink()
+@contextmanager
+def write_single_file(output: Path) -> Iterator[BinaryIO]:
+    """Like write_output_file. An earlier directory of parts is deleted once the file is written."""
+    replaced = output.with_name(f".{output.name}.replaced")
+    with write_output_file(output) as file:
+        yield file
+        file.flush()
+        if _check_parts(output):
+            if isinstance(output, S3Path):
+                prediction_objects.delete_output_objects(output)
+            else:
+                shutil.rmtree(replaced, ignore_errors=True)
+                output.rename(replaced)
+    if not isinstance(output, S3Path) and find_file(replaced):
+        shutil.rmtree(replaced, ignore_errors=True)
+        sync_directory(output.parent)
 
 
-def _copy_objects(pairs: Sequence[tuple[S3Path, S3Path]]) -> None:
-    for source, target in pairs:
-        copy_object(source.object_name, target.object_name)
-
-
-def delete_objects(directory: Path, kept_names: Set[str] = frozenset()) -> None:
-    """The client deletes, because a late task could delete what a later command needs."""
-    paths = [x for x in directory.iterdir() if isinstance(x, S3Path) and x.name not in kept_names]
-    with OrderedPool(_DELETION_THREAD_COUNT) as pool:
-        list(pool.map_items(S3Path.unlink, paths))
+def _check_parts(output: Path) -> bool:
+    """Return whether output is a directory. Raises InputError unless it has only parts."""
+    if (has_children := is_directory(output)) and not has_only_parts(output):
+        raise InputError(f"--output {output} has gained other files")
+    return has_children

@@ -72,7 +72,7 @@ def _score_inputs(
         streams.append(map(model.score_encoded_rows, rows))
     output, message = b"", None
     try:
-        output = consume_rows(path.name, streams)
+        output = consume_rows(path.stem, streams)
     except InputError as error:
         if is_io_error(error):
             raise

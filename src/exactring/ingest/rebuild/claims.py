@@ -102,17 +102,10 @@ def count_rows(
     scheduler: str | None = None,
 ) -> list[int]:
     """With keeps_blank_rows, a CSV row of bare separators or with one cell is a record."""
-    request = ReadRequest(
-        required_columns=[claims.manifest.preprocessing.label],
-        ignored_columns=None,
-        label=claims.manifest.preprocessing.label,
-        dialect=keep_blank_rows(claims.dialect) if keeps_blank_rows else claims.dialect,
-        warn=lambda _: None,
-        keeps_invalid_bytes=True,
-        keeps_blank_rows=keeps_blank_rows,
-    )
+    dialect = keep_blank_rows(claims.dialect) if keeps_blank_rows else claims.dialect
+    arguments = claims.manifest.preprocessing.label, dialect, keeps_blank_rows
     with open_engine(scheduler if sources else None, worker_count) as engine:
-        return list(engine.map_tasks(_count_source_rows, ((item, request) for item in sources)))
+        return list(engine.map_tasks(_count_source_rows, ((x, *arguments) for x in sources)))
 
 
 def keep_blank_rows(dialect: Dialect) -> Dialect:
@@ -160,6 +153,16 @@ def build_unerased_error(source: Source, sha256: str | None) -> MismatchError:
     )
 
 
-def _count_source_rows(source: Source, request: ReadRequest) -> int:
+def _count_source_rows(source: Source, label: str, dialect: Dialect, keeps_blank_rows: bool) -> int:
+    """It builds the request, whose callbacks cannot be pickled."""
+    request = ReadRequest(
+        required_columns=[label],
+        ignored_columns=None,
+        label=label,
+        dialect=dialect,
+        warn=lambda _: None,
+        keeps_invalid_bytes=True,
+        keeps_blank_rows=keeps_blank_rows,
+    )
     chunks = map_chunks(operator.call, split_source(source, request, use_threads=False))
     return sum(chunk.row_count for chunk in chunks)

@@ -7,6 +7,7 @@ from exactring.datasets.stored_lineage import TableSnapshot
 from exactring.errors import InputError
 from exactring.ingest.sources import listing
 from exactring.ingest.sources.snapshots import delta_log
+from exactring.ingest.sources.snapshots.tables import has_format
 from exactring.ingest.sources.snapshots.values import SnapshotChoice
 from exactring.ingest.sources.source import Source
 from exactring.object_store import parse_path
@@ -29,7 +30,10 @@ def list_input_files(
         snapshot_id = listing.parse_snapshot_id(snapshot)
         schema_ids = (item.schema_id for item in recorded if item.snapshot_id == str(snapshot_id))
         choices = [SnapshotChoice(snapshot_id, next(schema_ids, None))]
-    elif [kind.format for kind in tables.values()] == [item.format for item in recorded]:
+    elif len(tables) == len(recorded) and all(
+        has_format(paths[index], kind, item.format)
+        for (index, kind), item in zip(tables.items(), recorded, strict=True)
+    ):
         choices = [
             SnapshotChoice(listing.parse_snapshot_id(item.snapshot_id), item.schema_id)
             for item in recorded

@@ -91,7 +91,7 @@ class Scan(NamedTuple):
     path: Path  # of the task's file
 
     def locate_rows(self) -> ScannedRows:
-        return ScannedRows(self.split_indices, self.path.name, self.result.excluded_bits)
+        return ScannedRows(self.split_indices, self.path.stem, self.result.excluded_bits)
 
 
 class _ChunkResult(NamedTuple):
@@ -107,7 +107,7 @@ class _ChunkResult(NamedTuple):
 def scan_splits(path: Path, plan: ScanPlan, indices: range, max_cache_bytes: int) -> ScanResult:
     with (
         write_task_file(path) as writer,
-        write_row_cache(plan.scratch_directory / path.name, max_cache_bytes) as cache_rows,
+        write_row_cache(plan.scratch_directory / path.stem, max_cache_bytes) as cache_rows,
         record_downloads(plan, indices) as (plan, downloads),
     ):
         scanner = _Scanner(plan, writer, cache_rows)

@@ -6,6 +6,7 @@ input does not mention stays, because the input may hold only new records.
 
 import dataclasses
 import hashlib
+import tempfile
 from collections.abc import Callable, Sequence
 from pathlib import Path
 
@@ -55,7 +56,7 @@ from exactring.ingest.sources.lines import encode_lines, pack_texts, unpack_text
 from exactring.ingest.values.key_tables import KeyTable
 from exactring.job.arrays import Bytes, Int64Array
 from exactring.object_store.exclusive_upload import DirectoryUpload
-from exactring.system.files import open_output, replace_durably
+from exactring.system.files import open_output, sync_directory, sync_file
 
 _THREAD_COUNT = 4  # the other workers of the machine are idle during these tasks
 _HASHED_BLOCK_KEY_COUNT = 1 << 17
@@ -134,8 +135,13 @@ def _store_file(
                 file.writelines(block.data for block in blocks)
             target.upload_task_file(directory / name)
     else:
-        with replace_durably(target / name) as file:
-            file.writelines(block.data for block in blocks)
+        # A temporary file in target would become part of the dataset if this task is late.
+        with tempfile.TemporaryDirectory(".part", "exactring-", target.parent, True) as parent:
+            with open_output(Path(parent, name), "xb") as file:
+                file.writelines(block.data for block in blocks)
+                sync_file(file)
+            Path(parent, name).replace(target / name)
+        sync_directory(target)
     return name
 
 

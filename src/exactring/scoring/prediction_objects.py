@@ -1,0 +1,168 @@
+"""Replacing the output of `predict` in an object store, which has no rename.
+
+A commit has a random writer ID, which is in the name of its marker and of its parts. So a delayed
+deletion removes nothing of a later commit. The marker is no Parquet file, and readers refuse the
+directory while it has one (journal/bugs/10.15-second-predict-destroys-output.md).
+"""
+
+import hashlib
+import secrets
+from collections.abc import Iterable, Mapping, Sequence
+from contextlib import suppress
+
+from exactring.errors import ExactringError, InputError
+from exactring.object_store import S3Path
+from exactring.object_store.client import PreconditionError, UnsupportedRequestError
+from exactring.object_store.operations import copy_object, write_object
+from exactring.object_store.temporary_objects import (
+    discard_directories,
+    is_deletion_allowed,
+    list_temporary_objects,
+)
+from exactring.system.background import ThreadExecutor
+
+INCOMPLETE_NAME = "incomplete.parquet"  # the end of a marker's name
+_MARKER_CONTENT = b"`exactring predict` has not finished; run it again\n"
+_PLACEHOLDER_NAME = f"part-00000-{'0' * 16}.parquet"
+_REQUEST_THREAD_COUNT = 32
+
+
+def build_part_name(index: int, part_count: int, identifier: str) -> str:
+    return f"part-{index:0{max(5, len(str(part_count)))}d}-{identifier[:16]}.parquet"
+
+
+def commit_objects(
+    directory: S3Path, sizes: Mapping[str, int], output: S3Path, empty_part: bytes
+) -> None:
+    """Replace output by the objects of directory that sizes names, in that order.
+
+    directory is beside those of other commands. Raises InputError if one of them takes over.
+    """
+    staged = {path.name: path for path in list_temporary_objects(directory)}
+    if any(name not in staged or staged[name].stat().st_size != sizes[name] for name in sizes):
+        raise build_conflict_error(output)
+    sources = [staged[name] for name in sizes]
+    if _list_contents(_list_objects(output)) == _list_contents(sources):
+        discard_directories(directory.parent, directory)
+    elif is_deletion_allowed(output):
+        _replace_objects(sources, output)
+    else:
+        _create_objects(sources, output, empty_part)
+
+
+def delete_output_objects(output: S3Path) -> None:
+    """Delete a directory of parts, which readers refuse until it is gone."""
+    if not is_deletion_allowed(output):
+        raise _build_permission_error(output)
+    (marker := output / f"{secrets.token_hex(8)}-{INCOMPLETE_NAME}").write_bytes(_MARKER_CONTENT)
+    markers, parts = _split_markers(_list_objects(output))
+    _delete_objects(parts)
+    _delete_objects({*markers, marker})
+    output.unlink()  # SeaweedFS keeps an empty directory, and refuses an object of its name
+
+
+def _replace_objects(sources: Sequence[S3Path], output: S3Path) -> None:
+    """Nothing is deleted before all copies exist.
+
+    The deletion of the other commands' sources makes their remaining copies fail. So a command
+    whose marker or parts this one has listed cannot have listed those of this one.
+    """
+    writer, directory = secrets.token_hex(8), sources[0].parent
+    targets = [output / build_part_name(i, len(sources), writer) for i in range(len(sources))]
+    (marker := output / f"{writer}-{INCOMPLETE_NAME}").write_bytes(_MARKER_CONTENT)
+    try:
+        markers = {*_split_markers(_list_objects(output))[0]} - {marker}
+        _check_sources(sources, output)  # or two commands would make each other fail
+        discard_directories(directory.parent, directory)
+        replaced = {*_split_markers(_list_objects(output))[1]}
+        _copy_objects(sources, targets)
+        listed = _check_targets(sources, targets, output)
+    except ExactringError:
+        try:
+            _check_sources(sources, output)
+        except InputError:  # after any other error, a delayed copy may still add a part
+            _delete_objects(x for x in _list_objects(output) if x.stem.endswith(writer))
+            marker.unlink()
+            raise
+        raise
+    writers = {path.name.partition("-")[0] for path in markers}
+    replaced |= {path for path in listed if path.stem.rpartition("-")[2] in writers}
+    _delete_objects(replaced)
+    if output.is_nonempty_object():
+        output.unlink()
+    _delete_objects(markers)
+    marker.unlink()
+
+
+def _create_objects(sources: Sequence[S3Path], output: S3Path, empty_part: bytes) -> None:
+    """Without deletions, the marker has one name, and at last becomes a part without rows."""
+    targets = [output / build_part_name(i, len(sources), x.name) for i, x in enumerate(sources)]
+    marker, listed = output / _PLACEHOLDER_NAME, {*_list_objects(output)}
+    if listed - {marker, *targets} or output.is_nonempty_object():
+        raise _build_permission_error(output)
+    content = _MARKER_CONTENT + hashlib.sha256(repr([x.name for x in targets]).encode()).digest()
+    if marker not in listed:
+        with suppress(PreconditionError):
+            try:
+                write_object(marker.object_name, content, {"IfNoneMatch": "*"})
+            except UnsupportedRequestError:
+                marker.write_bytes(content)
+    is_complete = listed == {marker, *targets}
+    if (actual := marker.read_bytes()) != content and not (is_complete and actual == empty_part):
+        raise _build_permission_error(output)
+    discard_directories(sources[0].parent.parent, sources[0].parent)
+    _copy_objects(sources, targets)
+    if {*_check_targets(sources, targets, output)} != {marker, *targets}:
+        raise build_conflict_error(output)
+    marker.write_bytes(empty_part)
+
+
+def _list_objects(output: S3Path) -> list[S3Path]:
+    return sorted(path for path in output.iterdir() if path.is_file())
+
+
+def _list_contents(paths: Iterable[S3Path]) -> list[tuple[int, str]]:
+    return [(path.stat().st_size, path.stat().etag or str(path)) for path in paths]
+
+
+def _split_markers(paths: Sequence[S3Path]) -> tuple[list[S3Path], list[S3Path]]:
+    """Return the markers and the parts."""
+    markers = [path for path in paths if path.name.endswith(INCOMPLETE_NAME)]
+    return markers, [path for path in paths if path not in markers]
+
+
+def _check_sources(sources: Sequence[S3Path], output: S3Path) -> None:
+    if not {*sources} <= {*list_temporary_objects(sources[0].parent)}:
+        raise build_conflict_error(output)
+
+
+def _check_targets(
+    sources: Sequence[S3Path], targets: Sequence[S3Path], output: S3Path
+) -> list[S3Path]:
+    """Return the objects of output."""
+    sizes = {path: path.stat().st_size for path in _list_objects(output)}
+    if [sizes.get(path) for path in targets] != [path.stat().st_size for path in sources]:
+        raise build_conflict_error(output)
+    return list(sizes)
+
+
+def _copy_objects(sources: Sequence[S3Path], targets: Sequence[S3Path]) -> None:
+    """The client copies, so that no request is under way when it returns or raises."""
+    with ThreadExecutor(_REQUEST_THREAD_COUNT, "copy") as executor:
+        names = ([path.object_name for path in paths] for paths in (sources, targets))
+        list(executor.map(copy_object, *names))
+
+
+def _delete_objects(paths: Iterable[S3Path]) -> None:
+    with ThreadExecutor(_REQUEST_THREAD_COUNT, "delete") as executor:
+        list(executor.map(S3Path.unlink, paths))
+
+
+def build_conflict_error(output: S3Path) -> InputError:
+    return InputError(f"--output {output} was written by another command")
+
+
+def _build_permission_error(output: S3Path) -> InputError:
+    return InputError(
+        f"--output {output} has objects of another command; replacing them needs s3:DeleteObject"
+    )

@@ -1,0 +1,161 @@
+"""Parquet readers see one complete output of `predict --scheduler`, or refuse the directory."""
+
+import itertools
+from concurrent.futures import ThreadPoolExecutor
+from threading import Event
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+from exactring import api
+from exactring.errors import ExactringError, InputError
+from exactring.object_store import parse_path
+from tests.support.audit.rebuild import build_bundle
+from tests.support.object_store.remote_tasks import SCHEDULER, deny_deletions, use_thread_cluster
+from tests.support.s3_server import BUCKET, requires_s3
+from tests.support.scoring import FILE_ROW_COUNT, JOB, build_rows, use_small_tasks
+
+pytestmark = requires_s3
+FILE_COUNT = 2
+
+
+@pytest.fixture(scope="module")
+def bundle(tmp_path_factory):
+    return build_bundle(tmp_path_factory.mktemp("run"), build_rows(50, 900), JOB, keys=["id"])
+
+
+@pytest.fixture
+def server(running_server, monkeypatch, use_separate_hosts):
+    use_small_tasks(monkeypatch)
+    use_thread_cluster(monkeypatch)
+    monkeypatch.setattr("botocore.retries.standard.ExponentialBackoff.delay_amount", lambda *_: 0)
+    return running_server.configure_clients(monkeypatch)
+
+
+@pytest.fixture
+def root(tmp_path):
+    return parse_path(f"s3://{BUCKET}/{tmp_path.name}")
+
+
+@pytest.fixture
+def write_scores(bundle, tmp_path):
+    """Each number has its own rows. Returns their keys."""
+
+    def write_output(output, number, scheduler=SCHEDULER):
+        tables = [build_rows(FILE_COUNT * number + index) for index in range(FILE_COUNT)]
+        paths = [tmp_path / f"{number}-{index}.parquet" for index in range(FILE_COUNT)]
+        for table, path in zip(tables, paths, strict=True):
+            if not path.exists():
+                pq.write_table(table, path)
+        api.write_predictions(bundle, paths, output, keys=["id"], scheduler=scheduler)
+        return pa.concat_tables(tables)["id"].to_pylist()
+
+    return write_output
+
+
+def read_keys(server, output):
+    """Return None if a reader refuses the directory. The requests bypass the proxy."""
+    prefix = f"{output.object_name.key}/"
+    objects = server.client.list_objects_v2(Bucket=BUCKET, Prefix=prefix).get("Contents", ())
+    try:
+        tables = [pq.read_table(pa.py_buffer(server.read_object(x["Key"]))) for x in objects]
+    except pa.ArrowInvalid:
+        return None
+    return [key for table in tables for key in table["id"].to_pylist()]
+
+
+def is_output_change(request):
+    return request.kind in ("PUT", "DELETE") and "/scores.parquet/" in request.key
+
+
+@pytest.mark.parametrize("delayed_index", range(8))
+@pytest.mark.parametrize("stops_second", [False, True])
+def test_delayed_request_leaves_a_complete_or_refused_output(
+    server, root, write_scores, delayed_index, stops_second
+):
+    """With stops_second, the first command ends while the second has copied only one part."""
+    expected = [write_scores(output := root / "scores.parquet", 0)]
+    counter, has_paused, may_continue = itertools.count(), Event(), Event()
+
+    def delay_request(request):
+        if not has_paused.is_set():
+            if is_output_change(request) and next(counter) == delayed_index:
+                has_paused.set()
+                may_continue.wait(50)
+        elif stops_second and request.kind == "PUT" and "part-00001" in request.key:
+            if not may_continue.is_set() and request.key not in first_keys:
+                may_continue.set()
+                first.exception(50)
+                observed.append(read_keys(server, output))
+            return
+        if not has_paused.is_set():
+            first_keys.add(request.key.replace("part-00000", "part-00001"))
+
+    observed, first_keys, server.inject_fault = [], set(), delay_request
+    with ThreadPoolExecutor() as executor:
+        first = executor.submit(write_scores, output, 1)
+        first.add_done_callback(lambda _: has_paused.set())
+        assert has_paused.wait(120)
+        (second := executor.submit(write_scores, output, 2)).exception()
+        may_continue.set()
+    server.reset_faults()
+    assert all(isinstance(item.exception(), InputError | None) for item in (first, second))
+    results = [item.result() for item in (first, second) if item.exception() is None]
+    assert read_keys(server, output) in (results or expected)
+    assert all(keys in (None, *expected, *results) for keys in observed)
+
+
+@pytest.mark.parametrize("failed_index", range(7))
+def test_repetition_completes_an_interrupted_replacement(server, root, write_scores, failed_index):
+    earlier, counter = write_scores(output := root / "scores.parquet", 0), itertools.count()
+    server.inject_fault = lambda request: (
+        (500, "InternalError")
+        if is_output_change(request) and next(counter) >= failed_index
+        else None
+    )
+    with pytest.raises(ExactringError):
+        write_scores(output, 1)
+    assert read_keys(server, output) in (None, earlier)
+    server.reset_faults()
+    assert write_scores(output, 1) == read_keys(server, output)
+    assert {path.parent for path in root.rglob("*") if path.is_file()} == {output}
+
+
+def test_repetition_changes_no_object(server, root, write_scores):
+    write_scores(output := root / "scores.parquet", 0)
+    server.reset_faults()
+    assert write_scores(output, 0) == read_keys(server, output)
+    assert not any(map(is_output_change, server.requests))
+
+
+def test_new_output_needs_no_deletion(server, root, write_scores):
+    output, observed = root / "scores.parquet", []
+
+    def apply_policy(request):
+        if request.kind == "PUT" and is_output_change(request):
+            observed.append(read_keys(server, output))
+        return deny_deletions(request)
+
+    server.inject_fault = apply_policy
+    expected = write_scores(output, 0)
+    assert observed == [[], *[None] * (FILE_COUNT + 1)]
+    assert write_scores(output, 0) == expected
+    with pytest.raises(InputError, match="needs s3:DeleteObject"):
+        write_scores(output, 1)
+    assert read_keys(server, output) == expected
+    assert len(expected) == FILE_COUNT * FILE_ROW_COUNT
+    staged = (path for path in (root / ".scores.parquet.partial").rglob("*") if path.is_file())
+    assert {path.stat().st_size for path in staged} == {0}
+
+
+@pytest.mark.parametrize("is_local", [False, True])
+def test_command_without_a_scheduler_replaces_a_directory(
+    server, root, write_scores, tmp_path, monkeypatch, is_local
+):
+    output = (tmp_path / "outputs" if is_local else root) / "scores.parquet"
+    write_scores(output, 0)
+    monkeypatch.setattr("exactring.scoring.graph.MIN_GRAPH_BYTES", 1 << 30)
+    expected = write_scores(output, 1, scheduler=None)
+    assert pq.read_table(pa.py_buffer(output.read_bytes()))["id"].to_pylist() == expected
+    assert [path for path in output.parent.rglob("*") if path.is_file()] == [output]
