@@ -112,7 +112,7 @@ def test_task_file_with_a_flipped_bit_is_not_used(tmp_path, inputs, monkeypatch)
         interrupt_saves(patch, 3)
         prepare_dataset(inputs, output, options)
     tasks = tmp_path / ".actual.partial" / "tasks"
-    for path in tasks.glob("?" * 64):
+    for path in tasks.glob("?" * 64 + "*"):
         content = bytearray(path.read_bytes())
         if hashlib.sha256(content).hexdigest() != path.name:  # else it has results, not arrays
             content[3] ^= 0x20

@@ -161,12 +161,11 @@ class TaskRunner:
 
         Objects are deleted in the background, and the caller deletes those that remain at the end.
         """
-        for path in paths:
-            self._checkpoint.file_hashes.pop(path.name, None)
+        hashes = [self._checkpoint.file_hashes.pop(path.name, None) for path in paths]
         objects = [path for path in paths if path.name in self._checkpoint.object_names]
         self._checkpoint.object_names -= {path.name for path in objects}
         self._checkpoint.was_distributed = self.engine.is_distributed
-        if self._checkpoint.result_hashes:
+        if any(hashes) or (objects and self._checkpoint.result_hashes):
             self._save_checkpoint(frozenset(paths))
         if isinstance(self._file_directory, S3Path):
             starts = range(0, len(objects), _DELETION_BATCH_SIZE)
