@@ -10,7 +10,11 @@ from tests.support.scoring import JOB, build_rows
 
 @pytest.mark.slow
 def test_run_keeps_the_save_of_a_remote_model(tmp_path):
-    api.prepare(build_rows(50, 900), tmp_path / "dataset", label=api.PrepareOptions(label="default", keys=["id"]))
+    api.prepare(
+        build_rows(50, 900),
+        tmp_path / "dataset",
+        label=api.PrepareOptions(label="default", keys=["id"]),
+    )
     (job := tmp_path / "job.toml").write_text(JOB.replace("steps = 20", "steps = 1000000"))
     options = "--run-dir", (run := tmp_path / "run"), "--workers", 1, "--save-interval", 1
     with start_command("train", job, *options):
