@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from exactring.errors import InputError
-from exactring.ingest.keys.job_keys import select_job_records
+from exactring.ingest.keys.job_keys import JobDataset, select_job_records
 from exactring.ingest.options import ColumnFilter
 from tests.support.ingest.range_ends import build_table, count_excluded
 
@@ -20,7 +20,7 @@ def test_range_of_codes_with_equal_digit_counts_is_accepted(preparer, suffixes):
     keys = [f"{number}{suffix}" for number in range(100, 400) for suffix in suffixes]
     expected, bounds = sum("100A" <= key <= "120A" for key in keys), build_range("100A", "120A")
     preparer.prepare_inputs(build_table(keys), keys=["k"])
-    assert select_job_records(preparer.output, bounds).records.count == expected
+    assert select_job_records(JobDataset(preparer.output), bounds).records.count == expected
     assert count_excluded(preparer, keys, keys=["k"], excluded_filters=[bounds]) == expected
     assert count_excluded(preparer, keys, preprocessing=preparer.output) == expected
 
@@ -54,7 +54,7 @@ def test_job_selects_the_float32_keys_of_prepare_or_refuses(preparer, start, for
     column_filter = build_range(*ends) if is_range else ColumnFilter(column="k", values=ends)
     preparer.prepare_inputs(build_table(LARGE_FLOATS), keys=["k"], numeric=["k"])
     try:
-        selected = select_job_records(preparer.output, column_filter).records
+        selected = select_job_records(JobDataset(preparer.output), column_filter).records
     except InputError as error:
         assert format_end is int and "shortest digits of a float32" in str(error)
     else:
@@ -64,7 +64,7 @@ def test_job_selects_the_float32_keys_of_prepare_or_refuses(preparer, start, for
 def test_job_compares_an_integer_key_beside_a_float32_exactly(preparer):
     preparer.prepare_inputs(build_table([100_000_001, 100_000_020]), keys=["k"])
     bounds = build_range(100_000_000, 100_000_016)
-    assert select_job_records(preparer.output, bounds).records.count == 1
+    assert select_job_records(JobDataset(preparer.output), bounds).records.count == 1
 
 
 def test_large_float32_key_has_one_hash_as_csv_and_as_a_table(preparer):

@@ -175,7 +175,7 @@ def _check_exclusion_kinds(exclusions: StoredExclusions, format_version: int) ->
         "distinct",
         "unrecorded",
     }
-    table_kinds = kinds & {"rows", "sample"}
+    table_kinds = kinds & {"rows", "sample", "count"}
     if (kinds - table_kinds) if format_version > 3 else (table_kinds or exclusions.columns):
         raise MismatchError(f"{LINEAGE_NAME} has exclusions that do not fit {format_version=}")
 

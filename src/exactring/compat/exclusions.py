@@ -35,6 +35,7 @@ from exactring.ingest.keys.digest_tables import (
     VALUE_BITS,
     Rows,
     build_rows,
+    contains_rows,
     decode_rows,
     digest_texts,
     find_rows,
@@ -49,7 +50,12 @@ from exactring.ingest.keys.lifting import collect_rows
 from exactring.ingest.keys.matching import ColumnPlan
 from exactring.ingest.keys.plan import CarriedExclusions
 from exactring.ingest.keys.profiling import profile_keys
-from exactring.ingest.keys.ranges import get_range_kind, list_order_marks, read_range
+from exactring.ingest.keys.ranges import (
+    digest_order_mark,
+    get_range_kind,
+    list_order_marks,
+    read_range,
+)
 from exactring.ingest.options import PrepareOptions
 from exactring.ingest.sources.chunk import Mask
 from exactring.ingest.values.notation import FixedNotation
@@ -118,17 +124,39 @@ def find_dropped_column(
             open_temporary_table(child_directory, hashes[1]) as child_table,
         ):
             tables = child_table, collect_rows(kept, name, "rows")
-            blocks = (
-                *split_blocks(parent_table),
-                *(collect_rows(items, name, x) for x in ("rows", "date")),
+            # Another value with the same form excludes a key too, unless that key is distinct.
+            has_variants = child.get_column(name).type == "integer" or not _has_distinct_keys(
+                child, name
             )
+            excluded = (child_table, collect_rows(child.items, name, "rows")) * has_variants
+            excluded += tables * (child.get_column(name).type == "integer")
+            blocks = *split_blocks(parent_table), collect_rows(items, name, "rows")
+            if any(len(_subtract_forms(_subtract_values(x, tables), excluded)) for x in blocks):
+                return name
+            if len(_subtract_forms(collect_rows(items, name, "date"), tables)) > 0:
+                return name
             # A table has an earlier format's key 007 only as the value of the form 7.
-            values = _subtract_forms(collect_rows(items, name, "text"), tables)[:, 0] & VALUE_BITS
+            values = _subtract_forms(collect_rows(items, name, "text"), excluded)[:, 0] & VALUE_BITS
             for table in tables if len(values) > 0 else ():
                 values = np.setdiff1d(values, table[:, 1] & VALUE_BITS)
-            if len(values) > 0 or any(len(_subtract_forms(block, tables)) for block in blocks):
+            if len(values) > 0:
                 return name
     return None
+
+
+def _has_distinct_keys(exclusions: StoredExclusions, name: str) -> bool:
+    ranges = (item for item in exclusions.items if (item.column, item.kind) == (name, "range"))
+    marks = sort_rows(*map(digest_order_mark, ranges))
+    return not find_rows(marks, collect_rows(exclusions.items, name, "distinct"))[1].all()
+
+
+def _subtract_values(rows: Rows, tables: Sequence[Rows]) -> Rows:
+    """A converted table has rows without a value, for which the form suffices."""
+    has_value = rows[:, 1] & VALUE_BITS > 0
+    rows, forms = rows[has_value], _subtract_forms(rows[~has_value], tables)
+    for table in tables:
+        rows = rows[~contains_rows(table, rows)]
+    return np.vstack([rows, forms])
 
 
 def _subtract_forms(rows: Rows, tables: Sequence[Rows]) -> Rows:

@@ -6,11 +6,12 @@ from datetime import date
 from decimal import Decimal
 from functools import partial
 from pathlib import Path
+from typing import TYPE_CHECKING
 
 from msgspec.structs import replace
 
 from exactring.datasets.bitmaps import open_bitmaps
-from exactring.datasets.manifest import MANIFEST_NAME, read_data_summary, read_manifest
+from exactring.datasets.manifest import MANIFEST_NAME, Manifest, read_data_summary, read_manifest
 from exactring.datasets.stored_exclusions import (
     VARIANT_KINDS,
     StoredExclusion,
@@ -32,6 +33,10 @@ from exactring.job.record_sets import check_listed_size, pack_ranges
 from exactring.job.spec import MAX_LISTED_RANGE_COUNT, Exclusion, Job, JobPaths, WarmStart
 from exactring.numerics.sampling.excluded_records import collect_excluded_records
 
+if TYPE_CHECKING:
+    from exactring.ingest.keys.job_keys import JobDataset, JobSelection
+    from exactring.ingest.keys.selected_records import SelectedRecords
+
 _KeepDistinct = Callable[[StoredExclusion], None]
 
 _logger = logging.getLogger(__name__)
@@ -48,7 +53,7 @@ def load_job(
     keep_distinct receives the included keys that resemble excluded ones, and what each exclusion
     selected. moved_dataset is read if data.path no longer has a dataset.
     """
-    (job_file, paths), numeric_indices = parse_job_file(job_path), None
+    (job_file, paths), numeric_indices, manifest = parse_job_file(job_path), None, None
     if moved_dataset and paths.dataset and not (paths.dataset / MANIFEST_NAME).exists():
         paths = replace(paths, dataset=moved_dataset.resolve())
     if paths.dataset is not None:
@@ -68,13 +73,9 @@ def load_job(
         default_version = default_version if data.targets else warm_start.numerics_version
     if job_file.numerics_version is None:
         job_file = replace(job_file, numerics_version=default_version)
-    bitmaps: dict[str, bytes] = {}
-    exclusions = [
-        exclusion
-        for section in job_file.data.exclusions
-        for exclusion in _resolve_section(section, paths.dataset, bitmaps, keep_distinct)
-    ]
-    paths = replace(paths, bitmaps=bitmaps)
+    resolver = _ExclusionResolver(paths.dataset, manifest, keep_distinct)
+    exclusions = resolver.resolve_sections(job_file.data.exclusions)
+    paths = replace(paths, bitmaps=resolver.bitmaps)
     job_file = _normalize_column_names(job_file)
     job = resolve_job(job_file, data, exclusions, warm_start_hash, numeric_indices)
     check_listed_size(
@@ -106,12 +107,13 @@ def collect_value_exclusions(
         manifest = read_manifest(dataset)
         if is_initial and manifest.format_version > 2:
             sections = tuple(section for section in sections if section.from_step <= 1)
-        filters = [_build_filter(section, dataset) for section in sections]
+        filters = [_build_filter(section, manifest) for section in sections]
         # Imported here, so that only jobs with such an exclusion load PyArrow.
         if manifest.format_version > 3:
-            from exactring.ingest.keys.job_keys import list_job_items
+            from exactring.ingest.keys.job_keys import JobDataset, list_job_items
 
-            items = [item for x in filters for item in list_job_items(manifest, x)]
+            job_dataset = JobDataset(dataset, manifest)
+            items = [item for x in filters for item in list_job_items(job_dataset, x)]
             return add_job_items(exclusions, [*items, *distinct])
         from exactring.compat.readers.exclusions.key_columns import build_job_matcher
         from exactring.compat.readers.exclusions.legacy_items import list_released_items
@@ -127,82 +129,94 @@ def collect_value_exclusions(
     return exclusions
 
 
-def _resolve_section(
-    section: ExclusionSection,
-    dataset: Path | None,
-    bitmaps: dict[str, bytes],
-    keep_distinct: _KeepDistinct,
-) -> list[Exclusion]:
-    """Add the section's bitmap to bitmaps, if it needs one."""
-    has_index = (section.start, section.stop) != (None, None)
-    has_values = section.values is not None
-    has_bounds = (section.minimum, section.maximum) != (None, None)
-    build_exclusion = partial(Exclusion, from_step=section.from_step, reason=section.reason)
-    if has_index + has_values + has_bounds == 1:
-        if section.column is None and section.start is not None and section.stop is not None:
-            return [build_exclusion(start=section.start, stop=section.stop)]
-        if section.column is not None and not has_index:
-            has_empty_value = any(
-                isinstance(x, str) and not x.strip() for x in section.values or ()
-            )
-            if has_empty_value and not _has_exact_keys(dataset):
-                _logger.warning(
-                    f"the exclusion on column {section.column!r} has an empty value, which matches "
-                    "no record of a dataset of reader version 3 or lower; to exclude the records "
-                    f"without a key, pass --exclude-value {section.column}= to `prepare`"
-                )
-            return _resolve_column(
-                _build_filter(section, dataset), dataset, bitmaps, build_exclusion, keep_distinct
-            )
-    raise InputError(
-        "each of data.exclusions needs either start and stop, or column and values, "
-        "or column and minimum and/or maximum"
-    )
+class _ExclusionResolver:
+    """Resolves the exclusions of one job file to records."""
 
+    def __init__(
+        self, directory: Path | None, manifest: Manifest | None, keep_distinct: _KeepDistinct
+    ) -> None:
+        self._directory, self._manifest, self._keep_distinct = directory, manifest, keep_distinct
+        self._dataset: JobDataset | None = None
+        self._selections: list[JobSelection] = []
+        self.bitmaps: dict[str, bytes] = {}  # of the exclusions that need one, by hash
 
-def _resolve_column(
-    column_filter: ColumnFilter,
-    dataset: Path | None,
-    bitmaps: dict[str, bytes],
-    build_exclusion: Callable[..., Exclusion],
-    keep_distinct: _KeepDistinct,
-) -> list[Exclusion]:
-    if dataset is None:
+    def resolve_sections(self, sections: Sequence[ExclusionSection]) -> list[Exclusion]:
+        exclusions = [item for section in sections for item in self._resolve_section(section)]
+        if self._selections:
+            from exactring.ingest.keys.job_keys import count_job_records
+
+            for item in count_job_records(self._selections):
+                self._keep_distinct(item)
+            self._selections.clear()
+        return exclusions
+
+    def _resolve_section(self, section: ExclusionSection) -> list[Exclusion]:
+        has_index = (section.start, section.stop) != (None, None)
+        has_values = section.values is not None
+        has_bounds = (section.minimum, section.maximum) != (None, None)
+        build_exclusion = partial(Exclusion, from_step=section.from_step, reason=section.reason)
+        if has_index + has_values + has_bounds == 1:
+            if section.column is None and section.start is not None and section.stop is not None:
+                return [build_exclusion(start=section.start, stop=section.stop)]
+            if section.column is not None and not has_index:
+                return self._resolve_column(section, build_exclusion)
         raise InputError(
-            f"an exclusion names column {column_filter.column!r}, but the data is synthetic"
+            "each of data.exclusions needs either start and stop, or column and values, "
+            "or column and minimum and/or maximum"
         )
-    # Imported here, so that only jobs with such an exclusion load PyArrow.
-    if read_manifest(dataset).format_version > 3:
-        from exactring.ingest.keys.job_keys import select_job_records
 
-        selected, items = select_job_records(dataset, column_filter)
-        for item in items:
+    def _resolve_column(
+        self, section: ExclusionSection, build_exclusion: Callable[..., Exclusion]
+    ) -> list[Exclusion]:
+        has_empty_value = any(isinstance(x, str) and not x.strip() for x in section.values or ())
+        if has_empty_value and not _has_exact_keys(self._manifest):
+            _logger.warning(
+                f"the exclusion on column {section.column!r} has an empty value, which matches "
+                "no record of a dataset of reader version 3 or lower; to exclude the records "
+                f"without a key, pass --exclude-value {section.column}= to `prepare`"
+            )
+        selected = self._select_records(_build_filter(section, self._manifest))
+        if selected.bitmap is not None:
+            records = selected.describe_bitmap()
+            self.bitmaps[str(records.bitmap_hash)] = selected.bitmap.tobytes()
+            return [build_exclusion(start=0, stop=selected.record_count, records=records)]
+        ranges = selected.list_ranges()
+        if len(ranges) > MAX_LISTED_RANGE_COUNT:
+            start, stop = int(ranges[0, 0]), int(ranges[-1, 1])
+            return [build_exclusion(start=start, stop=stop, records=pack_ranges(ranges))]
+        return [build_exclusion(start=start, stop=stop) for start, stop in ranges.tolist()]
+
+    def _select_records(self, column_filter: ColumnFilter) -> "SelectedRecords":
+        directory, manifest = self._directory, self._manifest
+        if directory is None or manifest is None:
+            raise InputError(
+                f"an exclusion names column {column_filter.column!r}, but the data is synthetic"
+            )
+        # Imported here, so that only jobs with such an exclusion load PyArrow.
+        if manifest.format_version <= 3:
+            from exactring.compat.readers.exclusions.key_columns import find_matching_records
+
+            return find_matching_records(directory, column_filter, self._keep_distinct, manifest)
+        from exactring.ingest.keys import job_keys
+
+        self._dataset = self._dataset or job_keys.JobDataset(directory, manifest)
+        self._selections.append(
+            selection := job_keys.select_job_records(self._dataset, column_filter)
+        )
+        for item in selection.items:
             if item.kind in VARIANT_KINDS:
-                keep_distinct(item)
-    else:
-        from exactring.compat.readers.exclusions.key_columns import find_matching_records
-
-        selected = find_matching_records(dataset, column_filter, keep_distinct)
-    if selected.bitmap is not None:
-        records = selected.describe_bitmap()
-        bitmaps[str(records.bitmap_hash)] = selected.bitmap.tobytes()
-        return [build_exclusion(start=0, stop=selected.record_count, records=records)]
-    ranges = selected.list_ranges()
-    if len(ranges) > MAX_LISTED_RANGE_COUNT:
-        start, stop = int(ranges[0, 0]), int(ranges[-1, 1])
-        return [build_exclusion(start=start, stop=stop, records=pack_ranges(ranges))]
-    return [build_exclusion(start=start, stop=stop) for start, stop in ranges.tolist()]
+                self._keep_distinct(item)
+        return selection.records
 
 
-def _has_exact_keys(dataset: Path | None) -> bool:
-    columns = read_manifest(dataset).key_columns if dataset else ()
-    return any(key.kind or key.type for key in columns)
+def _has_exact_keys(manifest: Manifest | None) -> bool:
+    return any(key.kind or key.type for key in (manifest.key_columns if manifest else ()))
 
 
-def _build_filter(section: ExclusionSection, dataset: Path | None) -> ColumnFilter:
+def _build_filter(section: ExclusionSection, manifest: Manifest | None) -> ColumnFilter:
     """On a dataset of an earlier release "" selects nothing, so that its jobs keep their hashes."""
     assert section.column is not None
-    is_exact = _has_exact_keys(dataset)
+    is_exact = _has_exact_keys(manifest)
     format_value = partial(_format_value, is_exact=is_exact)
     texts = (format_value(value).strip() for value in section.values or ())
     values = [text for text in texts if text or is_exact]

@@ -8,6 +8,7 @@ import numpy as np
 
 from exactring.datasets.stored_exclusions import (
     VARIANT_KINDS,
+    StoredExclusion,
     StoredExclusions,
     encode_exclusions,
     find_dropped_column,
@@ -71,11 +72,17 @@ def merge_lineages(stored: bytes, given: bytes) -> bytes:
     if added := _list_added_tables(old, new):
         columns = *(old.added_columns or ()), *added
         exclusions = msgspec.structs.replace(exclusions, added_columns=columns)
-    if added or set(exclusions.items) != set(old.items):
+    if added or _remove_counts(exclusions) != _remove_counts(old):
         merged["exclusions"] = exclusions
     if merged == document:
         return stored
     return msgspec.json.format(msgspec.json.encode(merged)) + b"\n"
+
+
+def _remove_counts(exclusions: StoredExclusions) -> tuple[StoredExclusion, ...]:
+    """A release that stores the counts otherwise must not change the lineage of a run."""
+    items = (item for item in exclusions.items if item.kind != "count")
+    return merge_exclusions(msgspec.structs.replace(item, record_count=0) for item in items)
 
 
 def _list_added_tables(old: StoredExclusions, new: StoredExclusions) -> list[StoredKeyColumn]:

@@ -35,7 +35,7 @@ MAX_RELEASED_DIGEST_COUNT = (
 # text with such a form (half of each of the two digests), and "distinct" the included keys.
 # "released" has the texts of reader versions 1 to 3 that no later exclusion has repeated.
 # Format 4 has only "missing", "range" and "distinct", and for the values of a job "rows" of a
-# digest table and their "sample".
+# digest table and their "sample". A "count" has the records of a job's values, or of one range.
 ExclusionKind = Literal[
     "text",
     "number",
@@ -49,8 +49,9 @@ ExclusionKind = Literal[
     "released",
     "rows",
     "sample",
+    "count",
 ]
-VARIANT_KINDS = "folded", "shared", "distinct", "released", "sample"
+VARIANT_KINDS = "folded", "shared", "distinct", "released", "sample", "count"
 
 _NUMBER = re.compile(r"[-+]?\d+(\.\d+)?([eE][-+]?\d{1,3})?", re.ASCII)
 
@@ -61,12 +62,13 @@ class StoredExclusion(Spec, frozen=True, kw_only=True, omit_defaults=True):
     minimum: str | None = None  # of a range, as is maximum
     maximum: str | None = None
     digests: bytes = b""  # sorted and distinct
-    record_count: int = 0  # that the values of a "sample" selected
+    record_count: int = 0  # of a "count"; commit 20c8de82 stored it with each "sample"
 
     def __post_init__(self) -> None:
         if len(self.digests) % DIGEST_TYPE.itemsize:
             raise ValueError(f"digests must be a multiple of {DIGEST_TYPE.itemsize} bytes")
-        if (self.kind == "range") == (self.minimum is None and self.maximum is None):
+        has_ends = (self.minimum, self.maximum) != (None, None)
+        if self.kind != "count" and (self.kind == "range") != has_ends:
             raise ValueError("exactly the kind 'range' has a minimum and/or maximum")
 
     @property
@@ -114,8 +116,13 @@ class BundleLineage(msgspec.Struct):
 def merge_exclusions(items: Iterable[StoredExclusion]) -> tuple[StoredExclusion, ...]:
     """Return the union in canonical order, with one item for each column, kind and range."""
     groups: dict[StoredExclusion, list[NDArray[np.bytes_]]] = {}
+    counts: dict[Hashable, StoredExclusion] = {}
     for item in items:
-        groups.setdefault(item.replace_digests(), []).append(item.digest_array)
+        if item.kind != "count":
+            groups.setdefault(item.replace_digests(), []).append(item.digest_array)
+        elif item.record_count >= counts.get(_identify_item(item), item).record_count:
+            counts[_identify_item(item)] = item  # an edit of a job file only adds records
+    groups |= {item: [item.digest_array] for item in counts.values()}
     merged = [
         item.replace_digests(np.unique(np.concatenate(parts)).tobytes())
         for item, parts in sorted(groups.items(), key=lambda group: repr(group[0]))

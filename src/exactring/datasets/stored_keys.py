@@ -56,6 +56,9 @@ class StoredKeyColumn(Spec, frozen=True, kw_only=True, omit_defaults=True):
     name: str
     kind: ColumnKind | None = None  # how its cells are read; None until it has a value
     type: KeyType | None = None
+    # The one currency that makes a cell an amount: "" is any sign like $, and None any currency.
+    currency: str | None = None
+    has_amount_digests: bool = False  # reader version 4 or 5 stored a key like USD 1001 as 1001
     has_offsets: bool = False  # whether a key's day is another one in UTC than in its time zone
     has_large_float32: bool = False  # whether a key is another integer than its float32 cell
     table_hash: Annotated[str, msgspec.Meta(pattern=r"\A[0-9a-f]{64}\Z")] | None = None

@@ -14,7 +14,7 @@ from exactring.ingest.fit.labels import LabelValues, list_other_labels
 from exactring.ingest.fit.vocabularies.stored import StoredVocabularies
 from exactring.ingest.keys.plan import CarriedExclusions
 from exactring.ingest.options import PrepareOptions, normalize_name
-from exactring.ingest.parent_files import ParentFiles, is_target_missing_value
+from exactring.ingest.parent_files import ParentFiles
 from exactring.ingest.value_rules import build_value_rules
 
 
@@ -32,10 +32,10 @@ class ParentPackage:
         """Return options with the stored ones as defaults, and the rules for reading values."""
         stored, date_rules = self.files.preprocessing, self.schema.date_rules
         given = build_value_rules(options, keeps_thousands=self.schema.applies_mark_to_keys)
-        options = self.files.adopt_columns(options, given, date_rules)
+        options = self.files.adopt_columns(options, given, date_rules, adds_texts=True)
         has_same_weight = normalize_name(options.weight or "") == stored.weight
         scaled = stored.rules if has_same_weight and options.weight_scale is None else given
-        added = {x for x in given.missing_values if is_target_missing_value(x, options)}
+        added = {*given.missing_values} - {*stored.rules.missing_values}
         missing_values = stored.rules.missing_values
         return options, replace(
             copy_date_rules(date_rules, stored.rules),

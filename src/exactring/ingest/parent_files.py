@@ -7,8 +7,6 @@ from dataclasses import replace
 from pathlib import Path
 from typing import Any
 
-import msgspec
-
 from exactring.datasets.bundle_files import BundleFiles, is_bundle
 from exactring.datasets.hazards import get_hazard_layout
 from exactring.datasets.manifest import (
@@ -35,9 +33,20 @@ from exactring.ingest.options import (
     normalize_name,
 )
 from exactring.ingest.training_profile import TrainingProfile
-from exactring.ingest.values.text import get_text_rules
+from exactring.ingest.values.date_patterns import expand_date_format
+from exactring.ingest.values.dates import (
+    build_date_like_pattern,
+    has_date_format,
+    list_date_formats,
+)
+from exactring.ingest.values.keys import match_amounts
+from exactring.ingest.values.numbers import match_pattern
+from exactring.ingest.values.text import build_text_array
 
 _BUNDLE_SUBDIRECTORY = "preprocessing"
+_OTHER_VALUE = (
+    rf"^(?:{build_date_like_pattern()}|.*(?i:inf|infinity)|[^\pL]*\d[^\pL]*|\pL*\d+\pL*\d*)$"
+)
 _VOCABULARY_DEFAULTS = {
     "min_category_count": DEFAULT_MIN_CATEGORY_COUNT,
     "max_categories": DEFAULT_MAX_CATEGORIES,
@@ -48,6 +57,17 @@ def is_target_missing_value(rule: str, options: PrepareOptions) -> bool:
     """Return whether rule, of ValueRules.missing_values, names a column of the target matrix."""
     names = map(normalize_name, options.get_target_kinds())
     return options.has_target_matrix and rule.rpartition("=")[0] in names
+
+
+def _describe_rules(rules: ValueRules) -> dict[str, set[str]]:
+    """Formats 1 to 3 stored a directive like %X as it was given, and format 4 its expansion."""
+    formats = filter(None, (rules.date_format, *(rules.other_date_formats or ())))
+    return {
+        "--literal-value": {*rules.literal_values},
+        "--percent": {rules.percent} if rules.percent else set(),
+        "--date-format": {*map(expand_date_format, formats)},
+        "--earliest-year": {str(rules.earliest_year)} if rules.earliest_year else set(),
+    }
 
 
 class ParentFiles:
@@ -74,27 +94,31 @@ class ParentFiles:
         self.profile = TrainingProfile(self.manifest, histograms)
 
     def adopt_columns(
-        self, options: PrepareOptions, rules: ValueRules, date_rules: ValueRules
+        self,
+        options: PrepareOptions,
+        rules: ValueRules,
+        date_rules: ValueRules,
+        adds_texts: bool = False,
     ) -> PrepareOptions:
         """Refuse options that contradict the stored features, and default the others to theirs.
 
-        rules are those of options, and date_rules has the stored spellings of dates.
+        rules are those of options, and date_rules has the stored spellings of dates. With
+        adds_texts, a feature may gain a missing value that training would have refused.
         """
         stored = self.preprocessing
-        # A later dataset may have another --weight-scale, and further missing values of targets.
         expected = copy_date_rules(date_rules, stored.rules)
-        expected, actual = (
-            msgspec.structs.replace(
-                item,
-                weight_scale=msgspec.UNSET,
-                missing_values=tuple(
-                    x for x in item.missing_values if not is_target_missing_value(x, options)
-                ),
-            )
-            for item in (expected, rules)
-        )
-        if get_text_rules(actual) not in (ValueRules(), get_text_rules(expected)):
-            raise InputError(f"{self.directory} was prepared with {expected}, not {actual}")
+        self._check_rules(expected, rules)
+        for rule in (x for x in rules.missing_values if x not in expected.missing_values):
+            if not (
+                is_target_missing_value(rule, options)
+                or (adds_texts and self._is_new_text(rule, expected))
+            ):
+                raise InputError(
+                    f"{self.directory} was prepared with other missing values than "
+                    f"--missing-value {rule}: {list(expected.missing_values)}. A later dataset can "
+                    "only add COLUMN=TEXT for a target, or for a numeric or date feature and a "
+                    "TEXT that is no number or date; any other needs a cold start"
+                )
         numeric = {column.name for column in stored.numeric_columns}
         categorical = {column.name for column in stored.categorical_columns}
         unused = {*options.get_target_kinds(), *filter(None, [options.weight]), *options.ignore}
@@ -138,6 +162,26 @@ class ParentFiles:
                         f"{' '.join(options)}"
                     ) from error
             raise
+
+    def _check_rules(self, expected: ValueRules, given: ValueRules) -> None:
+        """An option that is left out has its stored value."""
+        stored_options = _describe_rules(expected)
+        for option, values in _describe_rules(given).items():
+            if not values <= (stored := stored_options[option]):
+                raise InputError(
+                    f"{self.directory} was prepared with {option} {sorted(stored)}, not "
+                    f"{sorted(values)}; leave that option out, or make a cold start"
+                )
+
+    def _is_new_text(self, rule: str, rules: ValueRules) -> bool:
+        """Return whether rule names a numeric or date feature, and a text that is neither."""
+        name, _, text = rule.rpartition("=")
+        texts = build_text_array([text])
+        return (
+            name in self.preprocessing.index_numeric_columns()
+            and not (match_amounts(texts) | match_pattern(texts, _OTHER_VALUE))[0]
+            and not has_date_format(text, list_date_formats(rules, name))
+        )
 
     def _read_lineage(self) -> DatasetLineage | None:
         if self.is_in_bundle:

@@ -10,12 +10,19 @@ import numpy as np
 import pyarrow as pa
 from msgspec.structs import replace
 
+from exactring.compat.reader_options import resolve_dialect
 from exactring.datasets.manifest import Target
 from exactring.engines.engine import LocalEngine
 from exactring.errors import InputError
 from exactring.ingest.encode.new_rows import ChunkEncoder, RowOptions
 from exactring.ingest.keys.row_filter import build_row_filter
-from exactring.ingest.options import ColumnFilter, Dialect, convert_to_builtin, normalize_name
+from exactring.ingest.options import (
+    ColumnFilter,
+    Dialect,
+    PrepareOptions,
+    convert_to_builtin,
+    normalize_name,
+)
 from exactring.ingest.sources.listing import Inputs, list_sources
 from exactring.ingest.sources.worker_paths import locate_sources
 from exactring.scoring.against import (
@@ -163,6 +170,10 @@ def evaluate_model(
     evaluator = Evaluator(model.targets, convert_to_builtin(by))
     allow_unknown, missing_values = map(convert_to_builtin, (allow_unknown, missing_values))
     sources = list_sources(inputs, _logger.warning)  # both models read these versions of the files
+    filters, rows = map(convert_to_builtin, (excluded_filters, excluded_rows))
+    if rows:  # the indices count the same lines as in `prepare`
+        indexed = PrepareOptions(label=model.preprocessing.label, excluded_rows=rows)
+        dialect = resolve_dialect(dialect, indexed)
     options = RowOptions(
         with_labels=True,
         with_weights=weighted,
@@ -191,12 +202,15 @@ def evaluate_model(
         {} if against is None else match_targets(model, against),
     ).count_scores
     with open_scoring_engine([item for item, _ in models], sources, scheduler) as engine:
-        if any(exclusions := list(map(convert_to_builtin, (excluded_filters, excluded_rows)))):
-            plan = ChunkEncoder(model.encoder, options).plan_input(
+        if filters or rows:
+            names = [*options.copied_names, *(item.column for item in filters)]
+            plan = ChunkEncoder(model.encoder, options._replace(copied_names=names)).plan_input(
                 locate_sources(sources, engine) if engine else sources
             )
             with nullcontext(engine) if engine else LocalEngine() as planner:
-                row_filter = build_row_filter(plan, exclusions[0], exclusions[1], planner)
+                row_filter = build_row_filter(
+                    plan, model.encoder.key_names, filters, rows, planner, _logger.warning
+                )
             models = [(item, x._replace(row_filter=row_filter)) for item, x in models]
         if engine is None:
             streams = [
@@ -210,7 +224,7 @@ def evaluate_model(
             graph = ScoringGraph(engine, models, sources)
             settings = "evaluate", list(score_columns)
             with graph.lock_temporary_directory(settings) as directory:
-                row_count = 0 if any(exclusions) else graph.min_row_count
+                row_count = 0 if filters or rows else graph.min_row_count
                 parts = graph.run_tasks(
                     functools.partial(count_scores, row_count), settings, directory
                 )

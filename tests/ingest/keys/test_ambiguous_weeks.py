@@ -85,7 +85,6 @@ def test_text_range_applies_to_an_integer_column_that_was_widened(preparer):
     assert prepare_week(preparer, [WIDENED_KEYS]) == [7, 600, 601]
 
 
-@pytest.mark.xfail(strict=True, raises=InputError, reason="ranges are read before the keys")
 def test_text_range_applies_in_the_first_week_with_text_keys(preparer):
     prepare_week(preparer, [NUMBERS], NUMBERS[7])
     assert prepare_week(preparer, [WIDENED_KEYS], excluded_filters=TEXT_RANGE) == [7, 600, 601]

@@ -11,7 +11,7 @@ import pytest
 from exactring.datasets.key_files import BLOCK_RECORD_COUNT, KeyFile
 from exactring.errors import InputError
 from exactring.ingest.encode.key_bounds import compute_key_bounds
-from exactring.ingest.keys.job_keys import select_job_records
+from exactring.ingest.keys.job_keys import JobDataset, select_job_records
 from exactring.ingest.options import ColumnFilter
 from tests.support.dataset_reference import encode_bounds
 
@@ -54,7 +54,9 @@ def test_range_reads_few_blocks(preparer, build_key):
         with mock.patch.object(
             KeyFile, "_read_blocks", autospec=True, side_effect=read_blocks
         ) as spy:
-            selection = select_job_records(preparer.output, ColumnFilter(column="key", **texts))
+            selection = select_job_records(
+                JobDataset(preparer.output), ColumnFilter(column="key", **texts)
+            )
         assert [row for x in selection.records.list_ranges() for row in range(*x)] == [
             row
             for row, key in enumerate(keys)
@@ -69,7 +71,9 @@ def select_and_count_blocks(directory, values):
         KeyFile, "_read_blocks", autospec=True, side_effect=KeyFile._read_blocks
     ) as spy:
         try:
-            selection = select_job_records(directory, ColumnFilter(column="key", values=values))
+            selection = select_job_records(
+                JobDataset(directory), ColumnFilter(column="key", values=values)
+            )
             result = selection.records.list_ranges().tolist(), selection.items
         except InputError as error:
             result = str(error)
@@ -84,7 +88,10 @@ def select_and_count_blocks(directory, values):
             ["L11", "1", "L8"],
         ),
         (["2020-03-15", "2021-04-01 10:00:00", "L0", "20200316"], ["202003", "20200315"]),
-        (["L0", "2020-03-15", "2021-04-01 10:00:00"], ["20210401100000", "20210401", "202104"]),
+        (
+            ["L0", "2020-03-15", "2021-04-01 10:00:00", "L1"],
+            ["20210401100000", "20210401", "202104"],
+        ),
         ([7, -7, 20200315, 10**17, 0], ["007", "L7", "202003", "8"]),
         ([date(2020, 3, 15), date(2020, 3, 16), date(1999, 1, 1)], ["20200315", "2020-03"]),
         ([datetime(2020, 3, 15, 23, 59), datetime(2020, 3, 16)], ["2020-03-15", "2020-03-16"]),

@@ -40,6 +40,7 @@ def get_inference_rules(reader_version: int) -> InferenceRules:
         knows_durations=reader_version > 3,
         knows_partial_dates=reader_version > 3,
         limits_shared_formats=reader_version > 3,
+        knows_hyphenated_codes=False,
     )
 
 

@@ -27,7 +27,13 @@ from exactring.ingest.values.dates import (
     list_date_formats,
     parse_date,
 )
-from exactring.ingest.values.notation import ACCOUNTING_ZERO, AFFIX, CURRENCY, GROUP_SPACES
+from exactring.ingest.values.notation import (
+    ACCOUNTING_ZERO,
+    AFFIX,
+    CURRENCY,
+    GROUP_SPACES,
+    HYPHENATED_CODE,
+)
 from exactring.ingest.values.numbers import QUOTED_PATTERN
 from exactring.job.arrays import Int32Array
 
@@ -64,7 +70,7 @@ _MIN_QUANTITY_COUNT = 16  # fewer distinct quantities, like "36 months", work we
 
 
 class InferenceRules(NamedTuple):
-    """The spellings that inference knows. Only the frozen readers of compat/ turn any off."""
+    """The spellings that inference knows. Only earlier reader versions turn any off."""
 
     knows_periods: bool = True  # 2024H1, 2024.3
     knows_printed_numbers: bool = True  # 1_234, $ -, np.float64(1.5), and months like 032024
@@ -73,6 +79,7 @@ class InferenceRules(NamedTuple):
     knows_durations: bool = True
     knows_partial_dates: bool = True  # 2024-01-02Z, 1-Dec
     limits_shared_formats: bool = True  # a --date-format of all columns converts no amounts
+    knows_hyphenated_codes: bool = True  # CAD-12300
 
     def build_date_pattern(self) -> str:
         return build_date_like_pattern(self.knows_periods, self.knows_partial_dates)
@@ -190,6 +197,9 @@ class KindProfiles:
         if self._known.knows_durations and (is_duration := _match_texts(texts, _DURATION)).any():
             self._add_counts("duration", columns[is_duration])
             self._add_counts("clock or tenor", columns[_match_texts(texts, f"{_CLOCK}|{_TENOR}")])
+        if self._known.knows_hyphenated_codes:
+            self._add_counts("currency", columns[_match_texts(texts, f".*(?:{CURRENCY}).*")])
+            self._add_counts("hyphenated", columns[_match_texts(texts, HYPHENATED_CODE)])
         for pattern, count_names in _list_classes(self._known):
             is_match = _match_texts(texts, pattern)
             for name in count_names:
@@ -234,7 +244,9 @@ class KindProfiles:
             return "text"
         if counts["boolean"] + counts["flag"] == counts["all"]:
             return "number"
-        if self.has_codes(name) and counts["fraction"] + counts["padded negative"] == 0:
+        if self.has_integer_codes(name):
+            return "text"
+        if 2 * counts["hyphenated"] > counts["all"] and counts["hyphenated"] == counts["currency"]:
             return "text"
         number_count = counts["number"]
         has_unit = len(units) == 1 or units.keys() <= _MAGNITUDES
@@ -246,6 +258,16 @@ class KindProfiles:
         """A round integer of 16 digits, like 1e15, is an amount unless all values are such."""
         counts = self.get_counts(name)
         return counts["code"] > 0 or counts["round long"] == counts["all"] > 0
+
+    def has_integer_codes(self, name: str) -> bool:
+        counts = self.get_counts(name)
+        return self.has_codes(name) and counts["fraction"] + counts["padded negative"] == 0
+
+    def may_have_packed_dates(self, name: str) -> bool:
+        """Return whether all texts are numbers like 2021.1 or 15012021, or else dates."""
+        counts = self.get_counts(name)
+        count = max(counts["month"], counts["packed date"])
+        return count > 0 and count + counts["date"] == counts["all"]
 
     def has_durations(self, name: str) -> bool:
         """Return whether the column has only durations, many, and not only times or tenors."""

@@ -25,6 +25,7 @@ from exactring.errors import InputError
 from exactring.ingest.keys.changes import Change, KeyComparison, extend_profile
 from exactring.ingest.keys.digest_tables import (
     NO_ROWS,
+    VALUE_BITS,
     Rows,
     count_values,
     decode_rows,
@@ -157,6 +158,9 @@ class _ColumnAccount:
         self.has_dates = bool(self._total.counts.get("date"))
         self.is_snapshot: bool | None = None  # None without a sample of earlier keys
         self.has_new_misses, self.missed_digests = False, NO_ROWS
+        if column.unlifted:
+            counts = self._subtract_lifted_records(column.unlifted.given.load_rows())
+            self.column = replace(column, stored=replace(column.stored, selected_counts=counts))
 
     def list_items(self) -> list[StoredExclusion]:
         column = self.column
@@ -252,6 +256,23 @@ class _ColumnAccount:
             profile=new_profile,
         )
 
+    def _subtract_lifted_records(self, lifted_rows: Rows) -> dict[str, int]:
+        """Return the earlier counts without the records that the lifts include again."""
+        total, earlier = self._total, self.column.stored.selected_counts
+        counts = {x: max(0, count - total.lifted_counts.get(x, 0)) for x, count in earlier.items()}
+        values = lifted_rows[:, 1] & VALUE_BITS
+        found = values[[row for row in total.lifted_rows if row >= 0]]
+        if not (absent_count := len(np.setdiff1d(values[values > 0], found))):
+            return counts
+        count = max(0, counts.get(VALUES, 0) - absent_count)  # each had at least one record
+        if self._summary.carried_value_count and total.carried_count < count:
+            self._warn(
+                f"column {self.column.name!r}: the carried exclusion {VALUES!r} selects "
+                f"{total.carried_count} records, and {counts[VALUES]} in an earlier dataset, with "
+                f"those of {absent_count} lifted values that no record has any more"
+            )
+        return counts | {VALUES: min(count, total.carried_count)}
+
     def _check_converted_keys(self, comparison: KeyComparison, has_losses: bool) -> Change | None:
         """Without a sample of the excluded keys, any key of a new form may be one of them."""
         total, has_new_forms = self._total, comparison.has_new_forms()
@@ -272,8 +293,10 @@ class _ColumnAccount:
             return None
         if column.kind == "date":
             return "instant" if counts["time"] else "day"
-        has_variants = counts["padded"] or column.distinct or column.new_distinct
-        return "text" if counts["text"] or has_variants else "integer"
+        has_texts = counts["text"] or counts["padded"] or column.distinct or column.new_distinct
+        if self._plan.reads_all_key_cells:
+            has_texts = has_texts or counts["any_text"] or counts["any_padded"]
+        return "text" if has_texts else "integer"
 
     def _refuse_offsets(self) -> None:
         for item in self._options.excluded_filters:
@@ -304,9 +327,14 @@ class _ColumnAccount:
         names = [*map(describe_range, column.carried_ranges), *[VALUES] * bool(column.carried)]
         counts = column.stored.selected_counts
         return self._count_matched_values() < self._summary.carried_value_count or any(
-            self._total.selected_counts.get(name, 0) < max(counts.get(name, 0), 1)
+            self._count_carried_records(name) < max(counts.get(name, 0), 1)
             for name in (names if column.stored.profile or column.stored.is_converted else ())
         )
+
+    def _count_carried_records(self, name: str) -> int:
+        """The records of new values must not hide a loss."""
+        total = self._total
+        return total.carried_count if name == VALUES else total.selected_counts.get(name, 0)
 
     def _count_absent_rows(self) -> int:
         """Return how many records of the carried values the input lacks, at least."""
@@ -319,9 +347,7 @@ class _ColumnAccount:
         return int((stops - starts).sum())
 
     def _has_job_exclusions(self) -> bool:
-        """A range has no stored count if only the job of the last dataset had it."""
-        names = {*map(describe_range, self.column.carried_ranges)}
-        return bool(self._summary.job_rows or names - self.column.stored.selected_counts.keys())
+        return bool(self._summary.job_rows or self._summary.has_job_ranges)
 
     def _has_job_misses(self) -> bool:
         rows = self._summary.job_rows.load_rows()
@@ -393,7 +419,7 @@ class _ColumnAccount:
                 "values"
             )
         for name in [*[VALUES] * bool(column.carried), *map(describe_range, column.carried_ranges)]:
-            count = self._total.selected_counts.get(name, 0)
+            count = self._count_carried_records(name)
             if count < (earlier_count := column.stored.selected_counts.get(name, 0)):
                 losses.append(
                     f"the carried exclusion {name!r} selects {count} records, and "

@@ -3,6 +3,7 @@
 from collections.abc import Callable
 from dataclasses import dataclass, replace
 from functools import cached_property, partial
+from typing import NamedTuple
 
 import numpy as np
 import pyarrow as pa
@@ -27,7 +28,7 @@ from exactring.ingest.values.dates import (
     parse_dates,
 )
 from exactring.ingest.values.keys import clear_missing_values, encode_keys
-from exactring.ingest.values.notation import FixedNotation
+from exactring.ingest.values.notation import FixedNotation, Notation
 from exactring.ingest.values.numbers import match_pattern, parse_numbers
 from exactring.ingest.values.text import (
     build_type_error,
@@ -46,6 +47,12 @@ _MIN_DIGIT_COUNT = 7  # with fewer, Q12020 is a date
 _ZERO, _NINE, _LOWER_A, _LOWER_Z = b"09az"
 
 
+class EarlierForms(NamedTuple):
+    forms: pa.Array
+    key_indices: Int64Array
+    is_exact: bool  # otherwise the keys are variants of the values with these forms
+
+
 @dataclass(frozen=True)
 class ColumnKeys:
     """The keys of a column. Row i has entry codes[i] of the other arrays."""
@@ -58,6 +65,7 @@ class ColumnKeys:
     local_days: pa.Array  # null unless the day in the cell's time zone is another one
     codes: Int32Array
     numbers: pa.Array | None = None  # from read_numbers, if a key may spell its number otherwise
+    earlier_forms: tuple[EarlierForms, ...] = ()  # from add_earlier_forms
 
     @cached_property
     def folded_forms(self) -> tuple[pa.Array, Int64Array]:
@@ -135,6 +143,12 @@ def read_numbers(column: Column) -> pa.Array:
     """Return for each key of read_keys its exact number, also of the category $5 or a float32."""
     cells = clear_missing_values(_list_distinct_cells(column, is_strict=False)[0])
     return convert_valid_cells(cells, _format_numbers)[0]
+
+
+def read_written_texts(column: Column) -> pa.Array:
+    """Return for each key of read_keys its canonical text in no notation, like +7 or 007."""
+    cells = clear_missing_values(_list_distinct_cells(column, is_strict=False)[0])
+    return convert_valid_cells(replace(cells, notation=Notation()), parse_texts)[0]
 
 
 def restore_float32_numbers(keys: pa.Array) -> pa.Array:

@@ -219,7 +219,11 @@ class KeyComparison:
 
     def _has_amounts(self) -> bool:
         """They have no shape, and their canonical form is exact."""
-        return self._column.kind == "number" and any("." in item for item in self._patterns)
+        column = self._column
+        has_only_ranges = not (self._is_key or column.carried or column.given)
+        return column.kind == "number" and (
+            has_only_ranges or any("." in x for x in self._patterns)
+        )
 
     def _find_unexplained_layout(self, absent_row_count: int) -> Change | None:
         if not self._compares_layouts:

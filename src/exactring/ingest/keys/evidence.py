@@ -25,9 +25,10 @@ _Value = TypeVar("_Value")
 # non-ISO date, has a time or another day in UTC, is round, or is a large float, or an inexact one,
 # or a float32 whose shortest digits are another integer than its value. "chance" is CHANCE_SCALE
 # times the expected count of those that are round only because a float has them exactly.
+# "any_text" and "any_padded" count keys, also those of excluded rows.
 CountName = Literal[
     "present", "text", "padded", "date", "time", "offset", "round", "chance", "float", "inexact",
-    "float32",
+    "float32", "any_text", "any_padded",
 ]  # fmt: skip
 # Selected variants, and keys of a new form that only a given value selects. Included keys that have
 # the digits of a known one, are excluded, are an excluded one with an affix, or are as above.
@@ -96,6 +97,9 @@ class ColumnEvidence(msgspec.Struct, kw_only=True):
     # What the exclusions select. See KeyMatches.
     selected_counts: dict[str, int] = {}
     carried_count: int = 0  # of the rows that a carried value selects
+    lifted_counts: dict[str, int] = {}  # of the rows that an exclusion selected before the lifts
+    lifted_rows: frozenset[int] = frozenset()  # of the lifted values that select a key
+    lifted_texts: frozenset[str] = frozenset()  # the cells of those integer keys, as written
     carried_rows: tuple[np.ndarray, ...] = ()
     given_rows: tuple[np.ndarray, ...] = ()
     variant_rows: tuple[np.ndarray, ...] = ()
@@ -157,6 +161,9 @@ def merge_columns(parts: Sequence[ColumnEvidence]) -> ColumnEvidence:
         flags=(*sorted({*join_tuples(lambda part: part.flags or ())}),) if are_flags else None,
         selected_counts=_merge_mappings((part.selected_counts for part in parts), operator.add),
         carried_count=sum(part.carried_count for part in parts),
+        lifted_counts=_merge_mappings((part.lifted_counts for part in parts), operator.add),
+        lifted_rows=frozenset(join_tuples(lambda part: part.lifted_rows)),
+        lifted_texts=frozenset(join_tuples(lambda part: part.lifted_texts)),
         carried_rows=join_tuples(lambda part: part.carried_rows),
         given_rows=join_tuples(lambda part: part.given_rows),
         variant_rows=join_tuples(lambda part: part.variant_rows),

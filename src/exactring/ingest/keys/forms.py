@@ -51,7 +51,7 @@ _WHITESPACE = (
 class KeyForms(NamedTuple):
     digests: Rows
     key_indices: Int64Array
-    is_time: Mask  # the key lies in that day or second, so it is no variant of it
+    is_exact: Mask  # the key is no variant of the form, as if it lies in that day or second
 
 
 class ValueReading(NamedTuple):
@@ -62,7 +62,8 @@ class ValueReading(NamedTuple):
     rules: ValueRules
     notation: Notation
     has_days: bool = False  # the keys are local days, so the offset of a time does not apply
-    has_text_keys: bool = False  # in earlier datasets, even if kind says that most are numbers
+    has_text_keys: bool = False  # here or earlier, even if kind says that most are numbers
+    names_periods: bool = True  # reader version 5 stored a month like its single days
 
     def build_column(self, texts: Sequence[str], is_iso: bool = False) -> Column:
         """Only an empty text is missing. With is_iso, no --date-format applies."""
@@ -102,6 +103,7 @@ def list_key_forms(
         parts += [(pc.utf8_slice_codeunits(packed, 0, 6), indices, False)] * has_packed_months
     if keys.numbers is not None:
         parts.append((keys.numbers, indices, False))
+    parts += keys.earlier_forms
     parts += [(*keys.folded_forms, False), (*list_fraction_forms(keys.keys.fill_null("")), False)]
     if has_flag_letters:
         flags, rows = list_flag_forms(keys.folded_forms[0])
@@ -114,8 +116,8 @@ def list_key_forms(
         digests = digest_texts(name, encoded.dictionary)[convert_to_numpy(encoded.indices)]
     else:
         digests = digest_texts(name, forms)
-    is_time = np.repeat([part[2] for part in parts], [len(part[1]) for part in parts])
-    return KeyForms(digests, np.concatenate([part[1] for part in parts])[is_kept], is_time[is_kept])
+    is_exact = np.repeat([part[2] for part in parts], [len(part[1]) for part in parts])[is_kept]
+    return KeyForms(digests, np.concatenate([part[1] for part in parts])[is_kept], is_exact)
 
 
 def digest_values(
@@ -143,7 +145,9 @@ def _digest_block(
     periods = read_periods(reading, block)
     times = format_time_forms(build_text_array(itertools.chain(*periods.values())))
     digests = digest_texts(reading.name, times)
-    rows = [build_rows(digests, digests, True)]
+    spans = (f"{x[0]}..{x[-1]}" if len(x) > 1 else None for x in periods.values() for _ in x)
+    names = pc.coalesce(build_text_array(spans), times) if reading.names_periods else times
+    rows = [build_rows(digests, digest_texts(reading.name, names), True)]
     indices = [start + np.repeat([*periods], [*map(len, periods.values())]).astype(np.int64)]
     if periods:  # outside a column of dates, a day is also a variant of 20200315
         is_date = reading.kind == "date"

@@ -10,7 +10,7 @@ import logging
 import re
 from collections.abc import Iterator, Sequence
 from decimal import Decimal
-from functools import partial
+from functools import cached_property, partial
 from pathlib import Path
 from typing import NamedTuple
 
@@ -22,9 +22,13 @@ from msgspec.structs import replace
 from exactring.datasets.bitmaps import get_bitmap_name, open_bitmap
 from exactring.datasets.key_files import KeyFile
 from exactring.datasets.manifest import ColumnKind, KeyType, Manifest, ValueRules, read_manifest
-from exactring.datasets.stored_exclusions import StoredExclusion, read_dataset_exclusions
+from exactring.datasets.stored_exclusions import (
+    StoredExclusion,
+    StoredExclusions,
+    read_dataset_exclusions,
+)
 from exactring.datasets.stored_keys import StoredKeyColumn
-from exactring.datasets.stored_lineage import read_dataset_lineage
+from exactring.datasets.stored_lineage import DatasetLineage, read_dataset_lineage
 from exactring.datasets.stored_notation import copy_date_rules
 from exactring.datasets.stored_schema import read_schema
 from exactring.engines.engine import LocalEngine
@@ -32,15 +36,18 @@ from exactring.errors import InputError, MismatchError
 from exactring.ingest.keys.canonical import parse_key_lines, restore_float32_numbers
 from exactring.ingest.keys.digest_tables import (
     DigestTable,
+    Rows,
     find_rows,
     open_temporary_table,
     sort_rows,
 )
+from exactring.ingest.keys.earlier_forms import match_earlier_forms
 from exactring.ingest.keys.forms import ValueReading, ValueRows
 from exactring.ingest.keys.given import GivenExclusions, describe_variants, read_filters
 from exactring.ingest.keys.lifting import collect_rows
 from exactring.ingest.keys.matching import (
     MISSING,
+    VALUES,
     ColumnPlan,
     digest_variants,
     match_keys,
@@ -53,7 +60,7 @@ from exactring.ingest.keys.times import DAY_LENGTH
 from exactring.ingest.options import ColumnFilter, normalize_name
 from exactring.ingest.sources.chunk import Column, Mask
 from exactring.ingest.values.dates import list_date_formats
-from exactring.ingest.values.keys import list_global_codes
+from exactring.ingest.values.keys import list_global_codes, match_amounts, match_other_currencies
 from exactring.ingest.values.notation import FixedNotation
 from exactring.ingest.values.text import build_text_array
 from exactring.job.arrays import Int64Array
@@ -80,6 +87,7 @@ _logger = logging.getLogger(__name__)
 
 class _PartMatches(NamedTuple):
     is_selected: Mask
+    has_value: Mask  # those of is_selected that a value selects
     rows: Int64Array  # KeyMatches.given_rows
     variant_rows: Int64Array
     variant_keys: pa.Array
@@ -90,7 +98,49 @@ class _PartMatches(NamedTuple):
 
 class JobSelection(NamedTuple):
     records: SelectedRecords
-    items: list[StoredExclusion]  # the form in which the exclusion carries over
+    items: list[StoredExclusion]  # the form in which the exclusion carries over, without counts
+    value_records: SelectedRecords  # those of records that a value selects
+
+
+class JobDataset:
+    """The files of a dataset that exclusions need, each read once for all exclusions of a job."""
+
+    def __init__(self, directory: Path, manifest: Manifest | None = None) -> None:
+        self.directory, self.manifest = directory, manifest or read_manifest(directory)
+        self._tables: dict[str, Rows] = {}
+
+    @cached_property
+    def exclusions(self) -> StoredExclusions:
+        return read_dataset_exclusions(self.directory)
+
+    @cached_property
+    def date_rules(self) -> ValueRules:
+        return read_schema(self.directory).date_rules or ValueRules()
+
+    @cached_property
+    def excluded_records(self) -> ExcludedRecords:
+        return open_excluded_records(self.directory, self.manifest)
+
+    @cached_property
+    def _lineage(self) -> DatasetLineage | None:
+        return read_dataset_lineage(self.directory)
+
+    @property
+    def has_all_keys(self) -> bool:
+        """A record that --exclude-rows selects has no key in the dataset."""
+        return bool(self._lineage and not self._lineage.options.get("excluded_rows"))
+
+    @property
+    def names_periods(self) -> bool:
+        """A run on a dataset of reader version 5 must find its stored values again."""
+        return not self._lineage or self._lineage.dialect.get("reader_version") != 5
+
+    def load_table(self, name: str) -> Rows:
+        if name not in self._tables:
+            table_hash = self.exclusions.get_column(name).table_hash
+            with open_temporary_table(self.directory, table_hash) as table:
+                self._tables[name] = table  # its mapping outlasts a temporary file
+        return self._tables[name]
 
 
 def check_key_column(directory: Path, manifest: Manifest, column_filter: ColumnFilter) -> None:
@@ -102,15 +152,15 @@ def check_key_column(directory: Path, manifest: Manifest, column_filter: ColumnF
         )
 
 
-def select_job_records(directory: Path, column_filter: ColumnFilter) -> JobSelection:
+def select_job_records(dataset: JobDataset, column_filter: ColumnFilter) -> JobSelection:
     """Raises InputError if column_filter selects no record, unless `prepare` has excluded them."""
-    manifest, name = read_manifest(directory), normalize_name(column_filter.column)
-    check_key_column(directory, manifest, column_filter)
-    stored = read_dataset_exclusions(directory)
-    given, (rows, value_indices, sample), items = _read_job_filter(manifest, column_filter)
-    _refuse_ambiguous_texts(directory, given, column_filter, stored.get_column(name))
+    manifest, name = dataset.manifest, normalize_name(column_filter.column)
+    check_key_column(dataset.directory, manifest, column_filter)
+    stored = dataset.exclusions
+    given, (rows, value_indices, sample), items = _read_job_filter(dataset, column_filter)
+    _refuse_ambiguous_texts(dataset, given, column_filter)
     records, parts = SelectedRecords(manifest.record_count), []
-    date_rules = read_schema(directory).date_rules or ValueRules()
+    value_records = SelectedRecords(manifest.record_count) if given.excludes_missing else records
     column = replace(
         _plan_column(manifest, name, items),
         stored=StoredKeyColumn(
@@ -119,12 +169,12 @@ def select_job_records(directory: Path, column_filter: ColumnFilter) -> JobSelec
         distinct=DigestTable(content=collect_rows(stored.items, name, "distinct").tobytes()),
         has_given_dates=given.has_dates(),
     )
-    has_dates = not list_date_formats(date_rules, name)
-    for first_index, part in _match_parts(
-        directory, manifest, column, has_dates, None, given.values
-    ):
+    has_dates = not list_date_formats(dataset.date_rules, name)
+    for first_index, part in _match_parts(dataset, column, has_dates, None, given.values):
         records.add_mask(first_index, part.is_selected)
-        parts.append(part[1:])
+        if value_records is not records:
+            value_records.add_mask(first_index, part.has_value)
+        parts.append(part[2:])
     matched_rows, variant_rows, variant_keys, has_missing_keys, misordered, rounded = zip(
         *parts, strict=True
     )
@@ -143,8 +193,11 @@ def select_job_records(directory: Path, column_filter: ColumnFilter) -> JobSelec
     is_missed = np.ones(len(given.values), np.bool_)
     is_missed[value_indices[np.isin(find_rows(sort_rows(rows), rows)[0], matched)]] = False
     if is_missed.any():
-        with open_temporary_table(directory, stored.get_column(name).table_hash) as table:
-            is_missed[value_indices[find_rows(table, rows)[1]]] = False
+        table = dataset.load_table(name)
+        is_missed[value_indices[find_rows(table, rows)[1]]] = False
+        is_missed &= ~match_earlier_forms(
+            given.reading, given.values, stored.get_column(name), table
+        )
     if is_missed.any():
         messages.append(given.describe_misses(is_missed))
         for key in itertools.chain(*rounded):
@@ -164,45 +217,59 @@ def select_job_records(directory: Path, column_filter: ColumnFilter) -> JobSelec
             column, distinct, np.concatenate(variant_rows)[is_distinct]
         ).tobytes()
         items.append(StoredExclusion(column=name, kind="distinct", digests=digests))
-    lineage = read_dataset_lineage(directory) if given.ranges else None
-    if lineage and not lineage.options.get("excluded_rows"):  # which have no key in the dataset
+    if given.ranges and dataset.has_all_keys:
         new_ranges = (item for item in given.ranges if item not in stored.items)
         items += list_order_marks(new_ranges, frozenset().union(*misordered))
     if len(sample) > 0:
-        count = records.count * (bool(given.values) and not given.excludes_missing)
-        items.append(
-            StoredExclusion(
-                column=name, kind="sample", digests=sample.tobytes(), record_count=count
-            )
-        )
-    return JobSelection(records, items)
+        items.append(StoredExclusion(column=name, kind="sample", digests=sample.tobytes()))
+    return JobSelection(records, items, value_records)
+
+
+def count_job_records(selections: Sequence[JobSelection]) -> list[StoredExclusion]:
+    """Return the record count of each range, and that of all values of each column."""
+    counts, by_column = [], dict[str, list[SelectedRecords]]()
+    for records, items, value_records in selections:
+        for item in items:
+            if item.kind == "range":
+                counts.append(replace(item, kind="count", record_count=records.count))
+            elif item.kind == "rows":
+                by_column.setdefault(item.column, []).append(value_records)
+    for name, parts in by_column.items():  # several exclusions may have the same value
+        ranges = np.vstack([item.list_ranges() for item in parts])
+        bitmaps = [item.bitmap for item in parts if item.bitmap is not None]
+        union = ExcludedRecords(parts[0].record_count, ranges, bitmaps)
+        count = union.record_count - union.included_count
+        counts.append(StoredExclusion(column=name, kind="count", record_count=count))
+    return counts
 
 
 def match_job_items(
     directory: Path, name: str, items: Sequence[StoredExclusion], part_directory: Path | None = None
 ) -> Iterator[tuple[int, Mask]]:
     """Yield for parts of a dataset their first index, and which records items select in a job."""
-    manifest = read_manifest(directory)
+    manifest = (dataset := JobDataset(directory)).manifest
     if name not in (names := [column.name for column in manifest.key_columns]):
         raise MismatchError(
             f"no job can have an exclusion on column {name!r}: the keys are {names}"
         )
     column = _plan_column(manifest, name, items)
-    for first_index, part in _match_parts(directory, manifest, column, True, part_directory):
+    for first_index, part in _match_parts(dataset, column, True, part_directory):
         yield first_index, part.is_selected
 
 
-def list_job_items(manifest: Manifest, column_filter: ColumnFilter) -> list[StoredExclusion]:
+def list_job_items(dataset: JobDataset, column_filter: ColumnFilter) -> list[StoredExclusion]:
     """Return the part of JobSelection.items that does not depend on the records."""
-    return _read_job_filter(manifest, column_filter)[2]
+    return _read_job_filter(dataset, column_filter)[2]
 
 
 def _read_job_filter(
-    manifest: Manifest, column_filter: ColumnFilter
+    dataset: JobDataset, column_filter: ColumnFilter
 ) -> tuple[GivenExclusions, ValueRows, list[StoredExclusion]]:
+    manifest = dataset.manifest
     name, preprocessing = normalize_name(column_filter.column), manifest.preprocessing
     kind = _KINDS[key_type := _get_key_type(manifest, name)]
     reading = ValueReading(name, kind, preprocessing.rules, FixedNotation(kind), key_type == "day")
+    reading = reading._replace(names_periods=kind == "date" and dataset.names_periods)
     given = read_filters(reading, [column_filter])
     values = given.digest_values(any(x.name == name for x in preprocessing.categorical_columns))
     items = given.ranges + [StoredExclusion(column=name, kind="missing")] * given.excludes_missing
@@ -216,11 +283,12 @@ def _get_key_type(manifest: Manifest, name: str) -> KeyType:
 
 
 def _refuse_ambiguous_texts(
-    directory: Path, given: GivenExclusions, column_filter: ColumnFilter, stored: StoredKeyColumn
+    dataset: JobDataset, given: GivenExclusions, column_filter: ColumnFilter
 ) -> None:
     """Refuse the texts whose meaning depends on the notation or the time zone of the input."""
     reading, start = given.reading, f"the exclusion on column {column_filter.column!r} has"
     texts = [*given.values, *filter(None, (column_filter.minimum, column_filter.maximum))]
+    stored = dataset.exclusions.get_column(reading.name)
     for text in texts:
         if re.fullmatch(r"\D*[1-9]\d{0,2}[.,]\d{3}\D*", text) and not text[0].isalpha():
             raise InputError(
@@ -232,13 +300,36 @@ def _refuse_ambiguous_texts(
                 f"{start} the day {text!r}, but that column has times whose day in UTC is another "
                 "one than in their time zone; write a range of times with their offset"
             )
+    if reading.kind == "number":
+        _check_currencies(dataset, stored, texts, start)
     if reading.kind == "date":
-        rules = copy_date_rules(read_schema(directory).date_rules or ValueRules(), reading.rules)
+        rules = copy_date_rules(dataset.date_rules, reading.rules)
         other = read_filters(reading._replace(rules=rules), [column_filter])
         if text := given.find_other_meaning(other) or "":
             raise InputError(
                 f"{start} {text!r}, which is another date with the dataset's --date-format; write "
                 "it as an ISO date, like 2020-01-31, or a period as a range of those"
+            )
+
+
+def _check_currencies(
+    dataset: JobDataset, stored: StoredKeyColumn, texts: Sequence[str], start: str
+) -> None:
+    """In a column of integers, a job reads USD 1001 as 1001, and CAD-12300 as -12300."""
+    cells = build_text_array(text for text in texts if not text.isalnum())
+    cells = cells.filter(match_amounts(cells))
+    if stored.currency is not None:
+        for text in cells.filter(match_other_currencies(cells, stored.currency)).to_pylist():
+            raise InputError(
+                f"{start} {text!r}, but the keys of that column are integers without that "
+                "currency; write them as the input has them"
+            )
+    elif stored.name not in dataset.manifest.preprocessing.list_feature_names():
+        for text in cells.filter(match_other_currencies(cells, ""))[:1].to_pylist():
+            _logger.warning(
+                f"{start} {text!r}, and reader version 5 stored such keys as amounts, without "
+                "their currency and with a hyphen as a minus sign. So it may select other records; "
+                "prepare the dataset again"
             )
 
 
@@ -259,8 +350,7 @@ def _plan_column(manifest: Manifest, name: str, items: Sequence[StoredExclusion]
 
 
 def _match_parts(
-    directory: Path,
-    manifest: Manifest,
+    dataset: JobDataset,
     column: ColumnPlan,
     has_dates: bool,
     part_directory: Path | None = None,
@@ -270,8 +360,9 @@ def _match_parts(
 
     values are those of column.given, if they are known.
     """
+    manifest = dataset.manifest
     index = [item.name for item in manifest.key_columns].index(column.name)
-    key_file = KeyFile(directory, manifest, index, part_directory)
+    key_file = KeyFile(dataset.directory, manifest, index, part_directory)
     ranges = np.array([[0, manifest.record_count]])
     if (intervals := _list_candidate_keys(column, values)) is not None:
         ranges = merge_ranges(np.vstack([[(0, 1)], key_file.find_records(intervals)]))
@@ -280,7 +371,7 @@ def _match_parts(
         for first, stop in ranges.tolist()
         for start in range(first, stop, _PART_RECORD_COUNT)
     ]
-    excluded = open_excluded_records(directory, manifest) if column.excludes_missing else None
+    excluded = dataset.excluded_records if column.excludes_missing else None
     with LocalEngine() as engine:
         arguments = ((key_file, column, has_dates, excluded, *part) for part in parts)
         starts = (start for start, _ in parts)
@@ -336,7 +427,7 @@ def _match_part(
 ) -> _PartMatches:
     """A job selects no variant, and no record that `prepare` excluded, whose key is missing."""
     masks, rows, variant_rows, variant_keys, has_missing_keys = [], [], [], [], False
-    misordered, rounded_keys = frozenset[str](), []
+    value_masks, misordered, rounded_keys = [], frozenset[str](), []
     for first_index, lines in key_file.iterate_keys(start, stop):
         keys = parse_key_lines(lines, has_dates)
         matches = match_keys(column, keys)
@@ -356,6 +447,8 @@ def _match_part(
             is_selected &= ~excluded.build_mask(first_index, first_index + len(lines))
             has_missing_keys |= bool((matches.selected[MISSING][keys.codes] & is_selected).any())
         masks.append(is_selected)
+        has_value = matches.selected.get(VALUES, np.zeros_like(keys.is_missing))
+        value_masks.append(is_selected & has_value[keys.codes])
         is_float, is_inexact = match_float_cells(keys.keys)
         rounded_keys += keys.keys.filter(is_float & is_inexact)[:1].to_pylist()
         misordered |= matches.misordered_ranges
@@ -364,6 +457,7 @@ def _match_part(
         variant_keys.append(keys.keys.take(matches.variants.key_indices))
     return _PartMatches(
         np.concatenate(masks),
+        np.concatenate(value_masks),
         np.unique(np.concatenate(rows)),
         np.concatenate(variant_rows),
         pa.concat_arrays(variant_keys),

@@ -214,11 +214,16 @@ def _add_separator_forms(keys: pa.Array, folded: pa.Array) -> tuple[pa.Array, In
     return pa.concat_arrays([folded, second]), np.append(rows, others[np.asarray(has_second)])
 
 
+def group_thousands(integers: pa.Array) -> pa.Array:
+    """Return 1,234,567 for 1234567."""
+    reversed_groups = pc.replace_substring_regex(pc.utf8_reverse(integers), r"(\d{3})", r"\1,")
+    return pc.utf8_ltrim(pc.utf8_reverse(reversed_groups), ",")
+
+
 def list_number_spellings(keys: pa.Array) -> pa.Array:
     """Return keys, and for each integer the texts with a plus sign or grouping that equal it."""
     integers = keys.filter(pc.match_substring_regex(keys, r"^[1-9]\d*$"))
-    reversed_groups = pc.replace_substring_regex(pc.utf8_reverse(integers), r"(\d{3})", r"\1,")
-    grouped = pc.utf8_ltrim(pc.utf8_reverse(reversed_groups), ",")
+    grouped = group_thousands(integers)
     millions = grouped.filter(pc.match_substring_regex(grouped, ",.*,"))
     spellings = [grouped, pc.replace_substring(millions, ",", ".")]
     spellings += [pc.replace_substring(grouped, ",", mark) for mark in " '_"]

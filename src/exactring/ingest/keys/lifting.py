@@ -1,6 +1,7 @@
 """The exclusions of --preprocessing on one column, less those that --lift-exclusion names."""
 
 import contextlib
+import re
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 
@@ -9,7 +10,7 @@ import numpy as np
 from exactring.datasets.stored_exclusions import ExclusionKind, StoredExclusion
 from exactring.datasets.stored_keys import StoredKeyColumn
 from exactring.errors import InputError
-from exactring.ingest.keys.canonical import read_keys
+from exactring.ingest.keys.canonical import read_keys, read_written_texts
 from exactring.ingest.keys.digest_tables import (
     NO_ROWS,
     Rows,
@@ -20,8 +21,10 @@ from exactring.ingest.keys.digest_tables import (
     find_rows,
     sort_rows,
 )
+from exactring.ingest.keys.earlier_forms import add_earlier_forms
 from exactring.ingest.keys.forms import ValueReading, digest_values, list_key_forms
 from exactring.ingest.keys.given import GivenExclusions
+from exactring.ingest.keys.key_folding import list_folded_forms
 from exactring.ingest.keys.ranges import digest_order_mark, match_range, read_filter
 from exactring.ingest.keys.shapes import thin_sample
 from exactring.ingest.options import ColumnFilter
@@ -36,6 +39,7 @@ def collect_rows(items: Sequence[StoredExclusion], name: str, kind: ExclusionKin
 class CarriedColumn:
     """The carried values are those of table and job_rows that are not in lifted_rows."""
 
+    stored: StoredKeyColumn
     table: Rows
     job_rows: Rows
     ranges: list[StoredExclusion]
@@ -44,6 +48,8 @@ class CarriedColumn:
     sample: Rows
     lifted_rows: Rows = field(default_factory=lambda: NO_ROWS)
     lifted_items: list[StoredExclusion] = field(default_factory=list)  # other than lifted_rows
+    has_integers: bool = False  # so 007 lifts 7, and is no variant of it
+    padded_texts: list[str] = field(default_factory=list)  # the lifted integers like 007
 
     @classmethod
     def from_items(
@@ -51,6 +57,7 @@ class CarriedColumn:
     ) -> "CarriedColumn":
         name = stored.name
         return cls(
+            stored,
             table,
             collect_rows(items, name, "rows"),
             [item for item in items if (item.column, item.kind) == (name, "range")],
@@ -83,24 +90,43 @@ class CarriedColumn:
 
     def _lift_value(self, reading: ValueReading, text: str, may_be_variant: bool) -> bool:
         """An excluded value takes its variants with it, but a variant is lifted alone."""
+        cells = reading.build_column([text])
+        keys, written = read_keys(cells, reading.kind), read_written_texts(cells).drop_null()
         rows, _, sample = digest_values(reading, [text], has_unfolded_form=True)
+        key = keys.keys[0].as_py() or ""
+        if is_integer := self.has_integers and bool(re.fullmatch("[0-9]+", key)):
+            rows = sort_rows(rows, *map(self._list_form_rows, rows[:1]))
+        elif reading.kind == "date" and not self._contains_rows(rows).any():
+            rows = sort_rows(*map(self._list_form_rows, rows))  # of other periods with those days
+        if self.stored.is_converted and reading.kind != "date":
+            digests = digest_texts(reading.name, written)
+            own = np.vstack([digests, digest_texts(reading.name, list_folded_forms(written)[0])])
+            rows = sort_rows(rows, build_rows(own, digests.repeat(len(own), axis=0), False))
         if was_excluded := bool(self._contains_rows(rows).any()):
             # A converted table does not say which value a folded form belongs to.
             rows = sort_rows(rows, build_rows(rows, np.zeros_like(rows), False))
             self.lifted_rows = sort_rows(self.lifted_rows, rows[self._contains_rows(rows)])
             self.sample = self.sample[~find_rows(sample, self.sample)[1]]
-        if reading.kind == "date" or not may_be_variant:
+        if is_integer and was_excluded and re.match("0[0-9]", key):
+            self.padded_texts.append(key)
+        if reading.kind == "date" or is_integer or not may_be_variant:
             return was_excluded
-        keys = read_keys(reading.build_column([text]), reading.kind)
+        keys = add_earlier_forms(keys, cells, self.stored)
         forms = list_key_forms(reading.name, keys, has_flag_letters=True)
         is_variant = any(match_range(item, keys, ()).is_variant.any() for item in self.ranges)
-        for digest in forms.digests[~forms.is_time, None]:
-            for table in self.table, self.job_rows:
-                start, stop = find_rows(table, np.vstack([digest, digest + np.uint64(1)]))[0]
-                is_variant |= not contains_rows(self.lifted_rows, table[start:stop]).all()
+        for digest in forms.digests[~forms.is_exact]:
+            is_variant |= not contains_rows(self.lifted_rows, self._list_form_rows(digest)).all()
         if is_variant:
             self.distinct = sort_rows(self.distinct, digest_texts(reading.name, keys.keys))
         return was_excluded or is_variant
+
+    def _list_form_rows(self, digest: Rows) -> Rows:
+        """Return the rows of all values with the form of digest, which is one row."""
+        bounds, parts = np.vstack([digest, digest + np.uint64(1)]), []
+        for table in self.table, self.job_rows:
+            start, stop = find_rows(table, bounds)[0]
+            parts.append(table[start:stop])
+        return np.vstack(parts)
 
     def _contains_rows(self, rows: Rows) -> np.ndarray:
         return contains_rows(self.table, rows) | contains_rows(self.job_rows, rows)

@@ -56,6 +56,9 @@ class ColumnPlan(msgspec.Struct, frozen=True, kw_only=True):
     has_given_dates: bool = False
     global_codes: tuple[str, ...] = ()
     given_sample: bytes = b""
+    has_earlier_forms: bool = False  # reader version 5 compared none
+    # With --lift-exclusion: the carried exclusions before it. Its given values are the lifted ones.
+    unlifted: "ColumnPlan | None" = None
 
     @property
     def name(self) -> str:
@@ -137,7 +140,7 @@ def _list_value_candidates(column: ColumnPlan, keys: ColumnKeys) -> Iterator[_Ca
         indices = forms.key_indices[is_found]
         own = digest_texts(column.name, keys.keys.take(indices))
         is_exact = contains_rows(content, build_rows(forms.digests[is_found], own, False))
-        is_exact |= forms.is_time[is_found] | (not column.has_distinct_variants)
+        is_exact |= forms.is_exact[is_found] | (not column.has_distinct_variants)
         yield _Candidates(VALUES, is_carried, indices, rows[is_found], is_exact)
 
 

@@ -30,8 +30,10 @@ from exactring.ingest.keys.forms import ValueReading
 from exactring.ingest.keys.given import GivenExclusions, read_filters
 from exactring.ingest.keys.lifting import CarriedColumn
 from exactring.ingest.keys.matching import VALUES, ColumnPlan, digest_variants
+from exactring.ingest.keys.ranges import describe_range, get_range_kind
 from exactring.ingest.options import PrepareOptions, normalize_name
-from exactring.ingest.plan.read_plan import ReadPlan
+from exactring.ingest.plan.kinds import assign_kinds
+from exactring.ingest.plan.read_plan import KeyReading, ReadPlan
 from exactring.ingest.values.dates import list_date_formats
 from exactring.ingest.values.key_shapes import AMBIGUOUS_PATTERNS, UNAMBIGUOUS_SHAPES
 from exactring.ingest.values.keys import list_global_codes
@@ -60,6 +62,8 @@ class ColumnSummary(msgspec.Struct, frozen=True, kw_only=True):
     job_rows: DigestTable = DigestTable()  # of the values that only the parent's job has
     lifted_items: tuple[StoredExclusion, ...] = ()
     is_widened: bool = False
+    has_job_ranges: bool = False  # which only the parent's job has
+    padded_lifts: tuple[str, ...] = ()  # the texts like 007 that lifted an integer
 
 
 class KeyPlan(msgspec.Struct, frozen=True, kw_only=True):
@@ -67,6 +71,7 @@ class KeyPlan(msgspec.Struct, frozen=True, kw_only=True):
     summaries: tuple[ColumnSummary, ...]  # for each of columns
     key_names: tuple[str, ...]  # of the key files, in their order
     excluded_rows: tuple[tuple[int, int], ...]
+    padded_names: tuple[str, ...] = ()  # the integer columns in which a lifted 007 is another key
 
 
 _NOTHING = CarriedExclusions(StoredExclusions(), Path())
@@ -79,10 +84,29 @@ def list_compared_columns(options: PrepareOptions, carried: CarriedExclusions | 
     return sorted(names | {normalize_name(item.column) for item in options.excluded_filters})
 
 
+def adopt_stored_keys(
+    draft: ReadPlan, options: PrepareOptions, carried: CarriedExclusions | None
+) -> ReadPlan:
+    """Return draft with the kinds that earlier datasets gave its key columns."""
+    if not (carried and draft.reads_all_key_cells):
+        return draft
+    names = sorted(draft.roles.keys | draft.roles.compared)
+    columns = (_get_stored_column(options, carried, name) for name in names)
+    readings = {x.name: KeyReading(kind=x.kind, currency=x.currency) for x in columns if x.kind}
+    return assign_kinds(replace(draft, stored_keys=readings), draft.samples)
+
+
 def plan_keys(
-    plan: ReadPlan, options: PrepareOptions, carried: CarriedExclusions | None, work_directory: Path
+    plan: ReadPlan,
+    options: PrepareOptions,
+    carried: CarriedExclusions | None,
+    work_directory: Path,
+    padded_names: tuple[str, ...] = (),
 ) -> KeyPlan:
-    """The plan names digest tables, which it writes to work_directory."""
+    """Return the first guess, which resolve_key_plan completes.
+
+    The plan names digest tables, which it writes to work_directory.
+    """
     key_names = sorted({*map(normalize_name, options.keys)})
     names = sorted({*key_names, *list_compared_columns(options, carried)})
     exclusions = (carried or _NOTHING).exclusions
@@ -94,13 +118,17 @@ def plan_keys(
     for name in options.allow_unmatched:
         if normalize_name(name) not in names:
             raise InputError(f"--allow-unmatched {name!r} is none of the key columns {names}")
-    pairs = [_plan_column(plan, options, carried or _NOTHING, work_directory, x) for x in names]
+    pairs = [
+        _plan_column(plan, options, carried or _NOTHING, work_directory, name, name in padded_names)
+        for name in names
+    ]
     check_value_count(sum(item.carried_value_count + item.new_value_count for _, item in pairs))
     return KeyPlan(
         columns=tuple(column for column, _ in pairs),
         summaries=tuple(summary for _, summary in pairs),
         key_names=tuple(key_names),
         excluded_rows=tuple((int(start), int(stop)) for start, stop in options.excluded_rows),
+        padded_names=padded_names,
     )
 
 
@@ -116,12 +144,21 @@ def resolve_key_plan(
 
     plan is the revised read plan, and evidence has that of the scans with key_plan.
     """
-    pairs = zip(key_plan.columns, key_plan.summaries, strict=True)
-    if any(item.readings != (*_list_readings(plan, column.stored),) for column, item in pairs):
-        key_plan = plan_keys(plan, options, carried, work_directory)
+    totals = [
+        merge_columns([item.get_column(column.name) for item in evidence if item])
+        for column in key_plan.columns
+    ]
+    padded_names, is_outdated = {*key_plan.padded_names}, False
+    for column, summary, total in zip(key_plan.columns, key_plan.summaries, totals, strict=True):
+        stored = _get_stored_column(options, carried or _NOTHING, column.name)
+        is_outdated |= summary.readings != (*_list_readings(plan, stored),)
+        if any({x, x.lstrip("0") or "0"} <= total.lifted_texts for x in summary.padded_lifts):
+            padded_names.add(column.name)  # the input has both 007 and the excluded 7
+            is_outdated = True
+    if is_outdated:
+        key_plan = plan_keys(plan, options, carried, work_directory, (*sorted(padded_names),))
     columns, summaries = [], []
-    for column, summary in zip(key_plan.columns, key_plan.summaries, strict=True):
-        total = merge_columns([item.get_column(column.name) for item in evidence if item])
+    for column, summary, total in zip(key_plan.columns, key_plan.summaries, totals, strict=True):
         if column.stored.type == "integer" or summary.is_widened:
             # Padding still distinguishes no keys in this input, as in the earlier ones.
             summary = replace(summary, is_widened=bool(total.counts.get("text")))
@@ -165,48 +202,92 @@ def list_lifted_columns(options: PrepareOptions) -> set[str]:
     return {normalize_name(text) for text in options.lifted_exclusions if "=" not in text}
 
 
+def _get_stored_column(
+    options: PrepareOptions, carried: CarriedExclusions, name: str
+) -> StoredKeyColumn:
+    if name in list_lifted_columns(options):
+        return StoredKeyColumn(name=name)
+    stored = carried.exclusions.get_column(name)
+    if stored.kind == "date" and name in map(normalize_name, options.allow_unmatched):
+        return replace(stored, kind=None, type=None)
+    return stored
+
+
+def _is_amount(plan: ReadPlan, name: str) -> bool:
+    """Excluding 007 may leave a feature of numbers, but it does not make 7 the same key."""
+    reading = plan.key_readings.get(name) if name in plan.roles.inferred else None
+    return plan.feature_kinds.get(name) == "number" and not (reading and reading.has_padded_codes)
+
+
 def _get_kind(plan: ReadPlan, stored: StoredKeyColumn) -> ColumnKind:
-    name = stored.name
+    if reading := plan.get_key_reading(name := stored.name):
+        return reading.kind
     return stored.kind or plan.feature_kinds.get(name) or plan.key_kinds.get(name) or "text"
 
 
 def _list_readings(plan: ReadPlan, stored: StoredKeyColumn) -> dict[str, ValueReading]:
     """Return one reading for each distinct notation of the column, by its description."""
     name, kind, readings = stored.name, _get_kind(plan, stored), dict[str, ValueReading]()
-    has_text_keys = stored.type == "text" and name not in plan.feature_kinds
+    cells = plan.key_readings.get(name)
+    earlier = stored.profile.shapes if stored.profile and stored.type == "text" else ()
+    has_text_keys = any("A" in item.pattern for item in earlier) or bool(cells and cells.has_texts)
+    has_text_keys &= kind == "number" and name not in plan.feature_kinds
+    column = kind, name in plan.feature_kinds, has_text_keys, _is_amount(plan, name)
     for index in range(len(plan.sources)):
         notation = plan.get_notation(index).get_selection_notation()
         shapes = *AMBIGUOUS_PATTERNS, *UNAMBIGUOUS_SHAPES
         formats = [notation.find_key_format(name, shape) for shape in shapes]
         description = repr(
-            (kind, name in plan.feature_kinds, formats, notation.find_date_order(name))
+            (column, notation.get_key_currency(name), formats, notation.find_date_order(name))
         )
         reading = ValueReading(
-            name, kind, plan.rules, notation, stored.type == "day", has_text_keys
+            name,
+            kind,
+            plan.rules,
+            notation,
+            stored.type == "day",
+            has_text_keys,
+            plan.reads_all_key_cells,
         )
         readings.setdefault(description, reading)
     return readings
 
 
 def _plan_column(
-    plan: ReadPlan, options: PrepareOptions, carried: CarriedExclusions, directory: Path, name: str
+    plan: ReadPlan,
+    options: PrepareOptions,
+    carried: CarriedExclusions,
+    directory: Path,
+    name: str,
+    has_padded_keys: bool,
 ) -> tuple[ColumnPlan, ColumnSummary]:
     exclusions = StoredExclusions() if name in list_lifted_columns(options) else carried.exclusions
-    stored = exclusions.get_column(name)
-    if stored.kind == "date" and name in map(normalize_name, options.allow_unmatched):
-        stored = replace(stored, kind=None, type=None)
+    stored = _get_stored_column(options, carried, name)
     readings, kind = _list_readings(plan, stored), _get_kind(plan, stored)
     table = open_table(carried.directory, stored.table_hash, directory)
     kept = CarriedColumn.from_items(stored, table.load_rows(), exclusions.items)
+    kept.has_integers = (
+        stored.type == "integer" and plan.reads_all_key_cells and not has_padded_keys
+    )
+    earlier_distinct = DigestTable(content=kept.distinct.tobytes())
+    currency = plan.get_notation(0).get_key_currency(name)
     # The input that an exclusion was written for may have had decimal commas.
-    comma_notation = FixedNotation(kind, NumberFormat(","))
+    comma_notation = FixedNotation(kind, NumberFormat(","), key_currency=currency)
     lift_readings = [*readings.values(), ValueReading(name, kind, plan.rules, comma_notation)]
+    if had_amounts := stored.kind not in (None, kind):
+        has_values = len(kept.table) + len(kept.job_rows) > 0
+        stored = replace(stored, kind=kind, type=None, has_amount_digests=has_values)
+        kept.stored, kept.has_integers = stored, False
+    if (had_amounts or stored.is_converted) and _has_amount_profile(plan, stored):
+        stored = replace(stored, profile=None)
     try:
         for text in options.lifted_exclusions:
             column, equals_sign, value = text.partition("=")
             results = (kept.lift_text(item, value.strip()) for item in lift_readings)
             if equals_sign and normalize_name(column) == name and not any(results):
                 raise _build_lift_error(text, options, carried.exclusions)
+        if had_amounts and plan.key_readings[name].has_signs:
+            _refuse_inverted_ranges(options, kept.ranges)
         given, *others = read_given_exclusions(plan, options, stored)
         is_categorical = plan.feature_kinds.get(name) == "text"
         rows, value_indices, sample = given.digest_values(is_categorical)
@@ -222,17 +303,16 @@ def _plan_column(
     job_rows = kept.job_rows[~contains_rows(kept.table, kept.job_rows)]
     if len(job_rows) > 0 or len(kept.lifted_rows) > 0:
         table = store_table(directory, merge_rows(kept.table, job_rows, kept.lifted_rows))
-    counts = dict(stored.selected_counts)
-    job_count = sum(item.record_count for item in exclusions.items if item.column == name)
-    counts[VALUES] = 0 if len(kept.lifted_rows) > 0 else counts.get(VALUES, 0) + job_count
+    has_job_ranges = any(describe_range(x) not in stored.selected_counts for x in kept.ranges)
     has_padded_keys = stored.type == "integer" and len(kept.distinct) > 0
     stored = replace(
         stored,
         type="text" if has_padded_keys else stored.type,
-        selected_counts=counts,
+        currency=currency,
+        selected_counts=_add_job_counts(stored, exclusions.items),
         value_sample=kept.sample.tobytes(),
     )
-    is_amount = plan.feature_kinds.get(name) == "number" and len(kept.distinct) == 0
+    is_amount = _is_amount(plan, name) and len(kept.distinct) == 0
     given_rows = sort_rows(rows)
     column_plan = ColumnPlan(
         stored=stored,
@@ -252,7 +332,17 @@ def _plan_column(
         has_distinct_variants=not (stored.type == "integer" or is_amount),
         global_codes=() if name in plan.feature_kinds else (*list_global_codes(plan.rules, name),),
         given_sample=sample.tobytes(),
+        has_earlier_forms=plan.reads_all_key_cells and bool(table or len(kept.lifted_rows)),
     )
+    if len(kept.lifted_rows) > 0 or column_plan.distinct != earlier_distinct:
+        unlifted = replace(
+            column_plan,
+            given=DigestTable(content=kept.lifted_rows.tobytes()),
+            given_ranges=(),
+            undecided_ranges=(),
+            distinct=earlier_distinct,
+        )
+        column_plan = replace(column_plan, unlifted=unlifted)
     pairs = np.column_stack([value_indices, find_rows(given_rows, rows)[0]]).view(np.uint64)
     lifted = StoredExclusion(column=name, kind="rows", digests=kept.lifted_rows.tobytes())
     return column_plan, ColumnSummary(
@@ -260,10 +350,46 @@ def _plan_column(
         carried_value_count=count_values(table.load_rows()),
         new_value_count=count_values(given_rows[~contains_rows(table.load_rows(), given_rows)]),
         carries_missing=kept.excludes_missing,
+        has_job_ranges=has_job_ranges,
+        padded_lifts=tuple(kept.padded_texts),
         value_rows=store_table(directory, [pairs]),
         job_rows=store_table(directory, [job_rows[~contains_rows(kept.lifted_rows, job_rows)]]),
         lifted_items=(*kept.lifted_items, *[lifted] * bool(lifted.digests)),
     )
+
+
+def _add_job_counts(stored: StoredKeyColumn, items: Sequence[StoredExclusion]) -> dict[str, int]:
+    """A job selects only records that its dataset includes, so the two counts add up."""
+    items = [item for item in items if item.column == stored.name]
+    # Commit 20c8de82 stored a count with the sample of each of a job's exclusions.
+    counts = {VALUES: sum(item.record_count for item in items if item.kind == "sample")}
+    for item in (item for item in items if item.kind == "count"):
+        is_range = (item.minimum, item.maximum) != (None, None)
+        counts[describe_range(item) if is_range else VALUES] = item.record_count
+    earlier = stored.selected_counts
+    return earlier | {name: earlier.get(name, 0) + count for name, count in counts.items()}
+
+
+def _has_amount_profile(plan: ReadPlan, stored: StoredKeyColumn) -> bool:
+    """Return whether an earlier reader version described codes like CAD-12300 as numbers."""
+    cells = plan.key_readings.get(stored.name) if plan.get_key_reading(stored.name) else None
+    if not (cells and cells.has_codes and stored.profile and stored.currency is None):
+        return False
+    patterns = {item.pattern for item in stored.profile.shapes}
+    # Without negative numbers, no earlier dataset had CAD-12300, and it may be a changed key.
+    if cells.has_signs:
+        return any(item.startswith("-") for item in patterns)
+    return "9" in patterns and patterns.isdisjoint({"A9", "9A"})
+
+
+def _refuse_inverted_ranges(options: PrepareOptions, ranges: Sequence[StoredExclusion]) -> None:
+    for item in (item for item in ranges if get_range_kind(item) == "number"):
+        raise InputError(
+            f"{options.preprocessing} excludes the range {describe_range(item)} of column "
+            f"{item.column!r}, whose keys an earlier release read as negative amounts, so it may "
+            f"have selected other records. Pass --lift-exclusion {item.column} with all its "
+            "exclusions, written as this input has its keys"
+        )
 
 
 def _build_lift_error(text: str, options: PrepareOptions, stored: StoredExclusions) -> InputError:

@@ -82,8 +82,12 @@ def _list_chance_frames(profile: KeyProfile) -> list[int]:
     """
     shapes = [item for item in profile.shapes if item.pattern in OPAQUE_PATTERNS]
     row_count, frames = sum(item.max_row_count for item in shapes), dict(profile.layouts[1])
-    has_codes = len(shapes) > 1 and row_count > _MAX_STRAY_SHARE * profile.max_row_count
+    # Codes of another frame, like a few GUIDs beside LN-0012, say nothing about the main one.
+    other_count = min(row_count, sum(frames.values()) - max(frames.values(), default=0))
+    own_count = row_count - 2 * other_count
+    has_codes = len(shapes) > 1 and own_count > _MAX_STRAY_SHARE * profile.max_row_count
     has_branches = not has_few_affixes(profile) and count_shared_numbers(profile)[1]
+    has_branches &= other_count < _MIN_CODE_AFFIX_COUNT
     if not (has_branches or (has_codes and len(profile.affixes) >= _MIN_CODE_AFFIX_COUNT)):
         return []
     return [code for code, count in frames.items() if 2 * count > sum(frames.values())]
@@ -134,6 +138,8 @@ def profile_keys(
         affixes=tuple(affixes[: MAX_AFFIX_COUNT + 1].tolist()),
         sample=thin_sample(described.entries[is_included]).tobytes(),
     )
+    evidence.counts["any_text"] = int((masks["text"] & keys.is_present).sum())
+    evidence.counts["any_padded"] = int((masks["padded"] & keys.is_present).sum())
     evidence.counts["chance"] = _count_chance_floats(described.numbers, row_counts * is_included)
     has_value = matches.selected.get(VALUES) if matches else None
     if column.stored.profile and matches and has_value is not None:

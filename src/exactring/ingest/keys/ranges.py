@@ -27,7 +27,7 @@ from exactring.ingest.keys.times import DAY_LENGTH
 from exactring.ingest.options import ColumnFilter
 from exactring.ingest.sources.chunk import Mask, convert_to_mask, convert_to_numpy
 from exactring.ingest.values.dates import has_date_format, is_period_format, list_date_formats
-from exactring.ingest.values.notation import AFFIX, build_ambiguous_pattern
+from exactring.ingest.values.notation import AFFIX, HYPHENATED_CODE, build_ambiguous_pattern
 from exactring.ingest.values.numbers import match_pattern, refuse_ambiguous_marks
 from exactring.ingest.values.text import build_text_array
 from exactring.ingest.values.unicode_forms import build_upper_case_table
@@ -232,7 +232,8 @@ def _pad_numbers(forms: pa.Array) -> pa.Array:
 
 def _match_ordered_keys(keys: ColumnKeys, ends: list[str]) -> Mask:
     """Return the numbers and dates, if an end starts like one. As text, 900 is after 1k."""
-    if not match_pattern(build_text_array(ends), rf"^{AFFIX}\d").any():
+    texts = build_text_array(ends)
+    if not (match_pattern(texts, rf"^{AFFIX}\d") & ~match_pattern(texts, HYPHENATED_CODE)).any():
         return np.zeros(len(keys.keys), np.bool_)
     is_ordered = match_pattern(keys.keys, rf"{NUMBER_PATTERN}|^\d{{4}}-\d\d-\d\d")
     code_pattern = build_code_pattern(ends)

@@ -8,10 +8,17 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from exactring.datasets.manifest import ValueRules
-from exactring.ingest.keys.canonical import NUMBER_PATTERN, ColumnKeys, read_keys, read_numbers
+from exactring.ingest.keys.canonical import (
+    NUMBER_PATTERN,
+    ColumnKeys,
+    read_keys,
+    read_numbers,
+    read_written_texts,
+)
+from exactring.ingest.keys.earlier_forms import add_earlier_forms
 from exactring.ingest.keys.evidence import ColumnEvidence, KeyEvidence
 from exactring.ingest.keys.given import MAX_EXAMPLE_COUNT
-from exactring.ingest.keys.matching import ColumnPlan, KeyMatches, match_keys, unite_masks
+from exactring.ingest.keys.matching import VALUES, ColumnPlan, KeyMatches, match_keys, unite_masks
 from exactring.ingest.keys.plan import KeyPlan
 from exactring.ingest.keys.profiling import list_examples, profile_keys
 from exactring.ingest.keys.ranges import get_range_kind
@@ -81,12 +88,14 @@ def _format_lines(columns: list[ColumnKeys], is_included: Mask) -> list[pa.Array
     return lines if is_included.all() else [clear_texts(item, is_included) for item in lines]
 
 
-def match_included_rows(key_plan: KeyPlan, rules: ValueRules, chunk: Chunk) -> Mask:
+def match_included_rows(
+    key_plan: KeyPlan, rules: ValueRules, chunk: Chunk, is_rebuild: bool = False
+) -> Mask:
     """Like select_rows, but a cell that cannot be compared selects nothing."""
     is_excluded = _match_indices(key_plan, chunk)
     for column in key_plan.columns:
         if column.compares_keys or column.excludes_missing:
-            is_excluded = is_excluded | _match_column(column, rules, chunk).match_rows()
+            is_excluded = is_excluded | _match_column(column, rules, chunk, is_rebuild).match_rows()
     return ~is_excluded
 
 
@@ -114,6 +123,8 @@ def _match_column(
     has_numeric_range = any(get_range_kind(item) == "number" for item in plan.ranges)
     if cells.cells.type == pa.float32() or (plan.kind == "text" and has_numeric_range):
         keys = replace(keys, numbers=read_numbers(cells))
+    if plan.has_earlier_forms:
+        keys = add_earlier_forms(keys, cells, plan.stored)
     matches = match_keys(plan, keys)
     if plan.compares_keys and any(
         name == plan.name for name, _ in cells.notation.decisions.assumed_shapes
@@ -160,7 +171,26 @@ def _gather_evidence(column: _MatchedColumn, is_included: Mask, first_index: int
         evidence.retained_index = first_index + int(is_retained.argmax())
     if plan.compares_keys:
         _count_floats(column, is_included, evidence)
+    if plan.unlifted:
+        _count_lifted_rows(column, match_keys(plan.unlifted, keys), evidence)
     return evidence
+
+
+def _count_lifted_rows(
+    column: _MatchedColumn, unlifted: KeyMatches, evidence: ColumnEvidence
+) -> None:
+    plan, cells, keys, matches = column
+    row_counts = np.bincount(keys.codes, minlength=len(keys.keys))
+    selected = matches.selected | {VALUES: matches.has_carried_value}
+    masks = {x: mask & ~selected[x] for x, mask in unlifted.selected.items() if x in selected}
+    evidence.lifted_counts = {name: int(row_counts @ mask) for name, mask in masks.items()}
+    evidence.lifted_rows = frozenset(
+        [*unlifted.given_rows.tolist(), *unlifted.variants.rows.tolist()]
+    )
+    if plan.stored.type == "integer" and VALUES in masks:
+        evidence.lifted_texts = frozenset(
+            read_written_texts(cells).filter(masks[VALUES]).to_pylist()
+        )
 
 
 def _count_floats(column: _MatchedColumn, is_included: Mask, evidence: ColumnEvidence) -> None:

@@ -16,7 +16,7 @@ from exactring.ingest.plan.notation_evidence import (
     gather_notation_evidence,
     list_evidence_names,
 )
-from exactring.ingest.plan.read_plan import ReadPlan
+from exactring.ingest.plan.read_plan import ReadPlan, list_partition_names
 from exactring.ingest.plan.roles import build_roles, check_columns, list_inferred_names
 from exactring.ingest.plan.row_counting import RecordDownloads, count_csv_rows
 from exactring.ingest.plan.sampling import iterate_included_rows, sample_columns
@@ -63,6 +63,7 @@ def draft_plan(
         required_columns=(*options.list_named_columns(), *compared_columns, *stored_names),
         ignored_columns=None if roles.has_stored_features else ignored_names,
         keeps_blank_rows=keeps_blank_rows,
+        partition_names=list_partition_names(sources, dialect),
         has_exclusions=bool(has_exclusions or roles.compared or options.excluded_rows),
     )
     indices, size = (

@@ -8,6 +8,7 @@ from msgspec import Struct, field, structs
 
 from exactring.ingest.features import Features
 from exactring.ingest.fit.checks.kind_checks import UncertainKindError, check_for_codes
+from exactring.ingest.plan.key_cells import CellSample, merge_cell_samples, sample_key_cells
 from exactring.ingest.plan.notation_evidence import NotationEvidence, gather_notation_evidence
 from exactring.ingest.plan.read_plan import ReadPlan
 from exactring.ingest.sources.arrow_types import may_hold_text
@@ -23,6 +24,7 @@ class ReadEvidence(Struct, frozen=True, kw_only=True, omit_defaults=True):
     notation: NotationEvidence = field(default_factory=NotationEvidence)
     # That of the excluded cells of the compared columns. It decides nothing.
     excluded_notation: NotationEvidence = field(default_factory=NotationEvidence)
+    key_cells: dict[str, CellSample] = field(default_factory=dict)  # of excluded rows too
     has_invalid_cells: bool = False
     code_names: frozenset[str] = frozenset()  # those of integer_names with a cell like 007
     currencies: dict[str, tuple[str, ...]] = field(default_factory=dict)  # by column name
@@ -58,6 +60,7 @@ def gather_evidence(plan: ReadPlan, chunk: Chunk, features: Features | None) -> 
             has_fractions=features is not None and _has_fractions(plan, features),
         ),
         excluded_notation=excluded_notation,
+        key_cells=sample_key_cells(plan, chunk),
         has_invalid_cells=features is None,
         code_names=frozenset(_list_code_names(plan, chunk, features)),
         currencies={name: tuple(sorted(items)) for name, items in currencies.items() if items},
@@ -76,6 +79,7 @@ def merge_evidence(earlier: ReadEvidence, later: ReadEvidence) -> ReadEvidence:
         excluded_index_sum=index_sum % INDEX_SUM_MODULUS,
         notation=earlier.notation.add_later(later.notation),
         excluded_notation=earlier.excluded_notation.add_later(later.excluded_notation),
+        key_cells=merge_cell_samples(earlier.key_cells, later.key_cells),
         has_invalid_cells=earlier.has_invalid_cells or later.has_invalid_cells,
         code_names=earlier.code_names | later.code_names,
         currencies=earlier.currencies
@@ -103,7 +107,7 @@ def _list_code_names(plan: ReadPlan, chunk: Chunk, features: Features | None) ->
     indices = {name: index for index, name in enumerate(numeric_names)}
     try:
         columns = {name: indices[name] for name in plan.integer_names}
-        check_for_codes(chunk, features.values, columns, plan.rules)
+        check_for_codes(chunk, features.values, columns, plan.rules, plan.dialect.reader_version)
     except UncertainKindError as error:
         return list(error.names)
     return ()

@@ -15,15 +15,19 @@ from msgspec.structs import replace
 from exactring.datasets.manifest import ColumnKind
 from exactring.errors import InputError
 from exactring.ingest.fit.inference import KindProfiles
+from exactring.ingest.plan.key_cells import infer_key_kind
 from exactring.ingest.plan.read_plan import ColumnSample, KindProfile, ReadPlan
 from exactring.ingest.plan.sampling import export_profile
 from exactring.ingest.sources.listing import Warn
+from exactring.ingest.values.dates import list_date_formats
 from exactring.job.arrays import Int32Array
 
 # What reset_index() and its like call a row index. Only distinct integers make it one.
 _ROW_NUMBER_NAMES = "index", "level_0", "row_nr"
 # What DuckDB and Spark call an unnamed column. In a file without a header, all have such names.
 _GENERATED_NAME = re.compile(r"column[0-9]+|_c[0-9]+")
+_DIGIT_FORMAT = re.compile(r"(?:%[YymdjqUWVGuwHMSf]|[-0-9.,])+")  # its dates may be numbers
+_MIN_AMOUNT_COUNT = 512  # with so many distinct values in the first rows, none are placeholders
 
 
 def assign_kinds(plan: ReadPlan, samples: dict[str, ColumnSample]) -> ReadPlan:
@@ -47,13 +51,19 @@ def assign_kinds(plan: ReadPlan, samples: dict[str, ColumnSample]) -> ReadPlan:
     # Until the exclusions apply, an invalid cell may leave a sample empty.
     if not features and (plan.exclusion_totals or not (plan.has_exclusions and roles.inferred)):
         raise InputError(f"no feature column is left among {list(plan.spellings.values())}")
-    plan = replace(plan, feature_kinds=dict(sorted(features.items())))
+    guesses = {name: item.key_reading for name, item in samples.items() if item.key_reading}
+    plan = replace(
+        plan, feature_kinds=dict(sorted(features.items())), key_readings=guesses | plan.key_readings
+    )
     # An exclusion that selects every value of its column must not lose the column's kind.
     key_kinds = dict(plan.key_kinds)
     for name in sorted(roles.keys | roles.compared):
-        if name in filled_names or name not in key_kinds:
+        if reading := plan.get_key_reading(name):
+            key_kinds[name] = reading.kind
+        elif name in filled_names or name not in key_kinds:
             feature_kind = None if name in roles.keys else plan.get_feature_kind(name)
-            key_kinds[name] = feature_kind or _infer_key_kind(plan, name, profiles)
+            date_share = samples[name].date_share
+            key_kinds[name] = feature_kind or infer_key_kind(plan, name, profiles, date_share)
     integer_names = tuple(
         name
         for name in inferred_names
@@ -65,8 +75,33 @@ def assign_kinds(plan: ReadPlan, samples: dict[str, ColumnSample]) -> ReadPlan:
 
 def list_provisional_names(plan: ReadPlan) -> set[str]:
     """Return the columns whose kind follows from the first rows only."""
-    names = (plan.roles.inferred & plan.feature_kinds.keys()) | plan.roles.keys
+    key_names = {name for name in plan.roles.keys if not plan.get_key_reading(name)}
+    names = (plan.roles.inferred & plan.feature_kinds.keys()) | key_names
     return {name for name in names if not plan.samples[name].is_complete}
+
+
+def list_doubtful_names(plan: ReadPlan, currency_names: Collection[str]) -> set[str]:
+    """Return the features whose kind later rows can change although all of them parse.
+
+    currency_names are the columns in which a scan found a currency.
+    """
+    if plan.dialect.reader_version < 6 or plan.roles.has_stored_features:
+        return set()
+    profiles = _import_profiles(plan, {name: x.profile for name, x in plan.samples.items()})
+    has_digit_format = any(map(_DIGIT_FORMAT.fullmatch, list_date_formats(plan.rules, None)))
+    names = set()
+    for name, kind in plan.feature_kinds.items():
+        if kind == "text" or plan.samples[name].is_complete:
+            continue
+        counts, is_inferred = profiles.get_counts(name), name in plan.roles.inferred
+        value_count = counts["all"] - counts["date"] * (kind == "number")
+        if has_digit_format and value_count < _MIN_AMOUNT_COUNT:
+            names.add(name)
+        if kind == "number" and is_inferred:
+            has_new_currency = name in currency_names and not counts["currency"]
+            if has_new_currency or profiles.may_have_packed_dates(name):
+                names.add(name)
+    return names
 
 
 def count_key_classes(
@@ -76,7 +111,7 @@ def count_key_classes(
     names = [name for name, kind in plan.feature_kinds.items() if kind == "text"]
     provisional_names = list_provisional_names(plan) & plan.roles.inferred
     is_kept = np.array([name in provisional_names for name in names], np.bool_)[column_indices]
-    profiles = KindProfiles(names, plan.rules)
+    profiles = plan.build_profiles(names)
     profiles.add_texts(keys.filter(is_kept), column_indices[is_kept])
     return {name: export_profile(profiles, name) for name in names if name in provisional_names}
 
@@ -139,18 +174,10 @@ def warn_of_categories(
 
 
 def _import_profiles(plan: ReadPlan, exported: Mapping[str, KindProfile]) -> KindProfiles:
-    profiles = KindProfiles(list(exported), plan.rules)
+    profiles = plan.build_profiles(list(exported))
     for name, profile in exported.items():
         profiles.import_column(name, profile.counts, profile.units)
     return profiles
-
-
-def _infer_key_kind(plan: ReadPlan, name: str, profiles: KindProfiles) -> ColumnKind:
-    """A key that only resembles a date, like 20-45-77, keeps its text."""
-    kind, share = profiles.infer_kind(name), plan.samples[name].date_share
-    has_dates = share == 1 if name in plan.roles.categorical else share > 0.5
-    is_code = kind == "date" and (not has_dates or profiles.is_ambiguous_date(name))
-    return "text" if is_code or profiles.has_durations(name) else kind
 
 
 def list_row_number_names(

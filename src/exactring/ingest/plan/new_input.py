@@ -18,9 +18,16 @@ from msgspec.structs import replace
 from exactring.datasets.manifest import OTHER_CATEGORY, ColumnKind, ValueRules
 from exactring.datasets.stored_schema import StoredSchema
 from exactring.engines.parallel import OrderedPool
+from exactring.ingest.options import normalize_name
 from exactring.ingest.plan.notation_decisions import NotationDecider
 from exactring.ingest.plan.notation_evidence import NotationEvidence, gather_notation_evidence
-from exactring.ingest.plan.read_plan import ColumnRoles, PlannedNotation, ReadPlan, Split
+from exactring.ingest.plan.read_plan import (
+    ColumnRoles,
+    PlannedNotation,
+    ReadPlan,
+    Split,
+    list_partition_names,
+)
 from exactring.ingest.plan.split_reader import list_loaders, locate_chunks
 from exactring.ingest.sources.chunk import Chunk, convert_to_mask
 from exactring.ingest.sources.listing import Source
@@ -63,6 +70,8 @@ def plan_input(
         required_columns=tuple(request.required_columns),
         feature_kinds=stored.feature_kinds,
         key_kinds=key_kinds or {},
+        copied_names=frozenset(map(normalize_name, request.required_columns)),
+        partition_names=list_partition_names(sources, request.dialect),
     )
 
 

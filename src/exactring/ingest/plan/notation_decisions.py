@@ -102,7 +102,10 @@ class NotationDecider:
 
     def _has_shared_mark(self, name: str) -> bool:
         is_feature = self._plan.get_feature_kind(name) == "number"
-        return is_feature and name not in self._stored.column_decimal_marks
+        has_own_mark = (
+            name in self._stored.column_decimal_marks or name in self._plan.partition_names
+        )
+        return is_feature and not has_own_mark
 
     def _list_own_marks(self, evidence: NotationEvidence) -> Iterator[tuple[str, str]]:
         """Yield the columns that do not follow the features. A later item prevails."""
@@ -110,6 +113,11 @@ class NotationDecider:
         for name in self._plan.key_kinds.keys() & evidence.decimal_marks.keys():
             if not self._has_shared_mark(name):
                 yield name, given_mark or evidence.decimal_marks[name]
+        for name in self._plan.partition_names:
+            if mark := evidence.decimal_marks.get(name) or get_only_choice(
+                self._column_choices[name]
+            ):
+                yield name, mark
         for name, mark in () if given_mark else self._stored.column_decimal_marks.items():
             yield name, evidence.decimal_marks.get(name, mark)
         yield from self._column_marks.items()
@@ -186,6 +194,9 @@ class NotationDecider:
             for other in feature_names & shown.keys():  # unless it has its order of those sources
                 if not any(orders.get(other) == shown[other] for orders in known):
                     choices.add(shown[other])
+            if not choices and plan.dialect.reader_version >= 6:  # those of the other sources
+                pairs = (pair for orders in self._order_sets for pair in orders)
+                choices = {order for other, order in pairs if other in feature_names}
             if order := shown.get(name) or get_only_choice(choices):
                 yield name, order
 

@@ -105,7 +105,7 @@ def gather_notation_evidence(plan: ReadPlan, chunk: Chunk) -> NotationEvidence:
             number_shapes.update(zip(stack.names, _collect_shapes(plan, stack), strict=True))
         searched = columns if questions.has_numbers else key_columns
         marks |= _find_first_choices(plan, stack, searched, MARK_PATTERNS)
-    own_marks = plan.stored.column_decimal_marks | plan.get_column_marks()
+    own_marks = {*plan.stored.column_decimal_marks, *plan.get_column_marks(), *plan.partition_names}
     shared = [x for x in marks if plan.get_feature_kind(x) == "number" and x not in own_marks]
     return NotationEvidence(
         decimal_mark=marks[min(shared, key=lambda x: (marks[x][0], x))][1] if shared else None,
@@ -119,7 +119,7 @@ def gather_notation_evidence(plan: ReadPlan, chunk: Chunk) -> NotationEvidence:
 
 
 def list_evidence_names(plan: ReadPlan) -> set[str]:
-    return {*plan.feature_kinds, *plan.key_kinds, *plan.list_target_names()}
+    return {*plan.feature_kinds, *plan.key_kinds, *plan.list_target_names(), *plan.copied_names}
 
 
 def _iterate_stacks(plan: ReadPlan, chunk: Chunk) -> Iterator[tuple[_Questions, _Stack]]:

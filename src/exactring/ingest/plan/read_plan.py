@@ -8,6 +8,7 @@ from msgspec import Struct, field
 
 from exactring.datasets.manifest import ColumnKind, ValueRules
 from exactring.datasets.stored_schema import StoredSchema
+from exactring.ingest.fit.inference import InferenceRules, KindProfiles
 from exactring.ingest.options import Dialect, normalize_name
 from exactring.ingest.sources.layout import ByteRange
 from exactring.ingest.sources.listing import Source, Warn
@@ -15,6 +16,7 @@ from exactring.ingest.sources.request import ReadRequest
 from exactring.ingest.values.key_shapes import ZERO_FRACTION_SHAPE
 from exactring.ingest.values.notation import Notation, NumberFormat
 from exactring.ingest.values.numbers import match_pattern
+from exactring.ingest.values.text import get_text_rules
 
 
 class Split(Struct, frozen=True, kw_only=True, omit_defaults=True):
@@ -53,6 +55,17 @@ class KindProfile(Struct, frozen=True):
     units: dict[str, int]
 
 
+class KeyReading(Struct, frozen=True, kw_only=True):
+    """What the cells of a key or compared column show."""
+
+    kind: ColumnKind
+    currency: str | None = None  # as in StoredKeyColumn
+    has_texts: bool = False  # a cell is no number
+    has_padded_codes: bool = False  # it has integers like 007, and no fraction
+    has_codes: bool = False  # cells like USD 1001 are identifiers, and not amounts
+    has_signs: bool = False  # as amounts, codes like CAD-12300 would be negative
+
+
 class ColumnSample(Struct, frozen=True, kw_only=True):
     """What the first included rows show of a column, or else its first value."""
 
@@ -61,6 +74,7 @@ class ColumnSample(Struct, frozen=True, kw_only=True):
     has_row_numbers: bool
     date_share: float  # of the distinct values of a key or compared column
     missing_spellings: tuple[str, ...]
+    key_reading: KeyReading | None = None  # likewise; it is only the first guess
 
 
 class ColumnRoles(Struct, frozen=True, kw_only=True):
@@ -88,6 +102,7 @@ class ReadPlan(Struct, frozen=True, kw_only=True):
     ignored_columns: frozenset[str] | None = None
     keeps_blank_rows: bool = False
     has_exclusions: bool = False
+    partition_names: frozenset[str] = frozenset()  # of list_partition_names
 
     splits: tuple[Split, ...] = ()
     separators: dict[int, str] = field(default_factory=dict)  # of the CSV files, by source index
@@ -97,6 +112,10 @@ class ReadPlan(Struct, frozen=True, kw_only=True):
     samples: dict[str, ColumnSample] = field(default_factory=dict)
     feature_kinds: dict[str, ColumnKind] = field(default_factory=dict)  # sorted by name
     key_kinds: dict[str, ColumnKind] = field(default_factory=dict)  # also of compared columns
+    copied_names: frozenset[str] = frozenset()  # in scoring, all columns whose cells are read
+    # Of all cells, or before the first scan of the first rows. Reader version 5 has none.
+    key_readings: dict[str, KeyReading] = field(default_factory=dict)
+    stored_keys: dict[str, KeyReading] = field(default_factory=dict)  # of earlier datasets
     integer_names: tuple[str, ...] = ()  # the number features that one cell like 007 makes text
 
     # By source index. Exclusions compare cells in the first, unless the second has an entry.
@@ -108,6 +127,26 @@ class ReadPlan(Struct, frozen=True, kw_only=True):
     # The count and the index sum of the rows that were excluded from samples
     exclusion_totals: tuple[int, int] | None = None
     evidence_hash: str | None = None  # of the evidence that confirmed this plan
+
+    @property
+    def reads_all_key_cells(self) -> bool:
+        """Reader version 5 took the kind of a key from its first included rows."""
+        return self.dialect.reader_version >= 6
+
+    def build_profiles(self, names: Sequence[str]) -> KindProfiles:
+        known = InferenceRules(knows_hyphenated_codes=self.dialect.reader_version >= 6)
+        return KindProfiles(names, get_text_rules(self.rules), known)
+
+    def get_key_reading(self, name: str) -> KeyReading | None:
+        """Return the kind and the currency of a key or compared column that is no feature."""
+        if self.get_feature_kind(name) or not (inferred := self.key_readings.get(name)):
+            return None
+        stored = self.stored_keys.get(name, inferred)
+        if stored.currency is not None:
+            return stored
+        # Reader versions 4 and 5 stored no currency, and read codes as amounts.
+        kind = "text" if stored.kind == "number" and inferred.has_codes else stored.kind
+        return KeyReading(kind=kind, currency=inferred.currency)
 
     def get_notation(self, source_index: int) -> "PlannedNotation":
         decisions = self.notations.get(source_index, SourceNotation())
@@ -143,6 +182,12 @@ class ReadPlan(Struct, frozen=True, kw_only=True):
         )
 
 
+def list_partition_names(sources: Sequence[Source], dialect: Dialect) -> frozenset[str]:
+    """Return the columns of directory names, which are not written in the notation of a file."""
+    names = {name for source in sources for name in source.partition_values}
+    return frozenset(map(normalize_name, names) if dialect.reader_version >= 6 else ())
+
+
 class PlannedNotation(Notation):
     """Answers the cell parsers from decisions, without reading any cell."""
 
@@ -170,6 +215,10 @@ class PlannedNotation(Notation):
 
     def get_feature_kind(self, name: str) -> ColumnKind | None:
         return self._plan.get_feature_kind(name)
+
+    def get_key_currency(self, name: str) -> str | None:
+        reading = self._plan.get_key_reading(name)
+        return reading.currency if reading else None
 
     def find_number_format(self, name: str, shape: str | None = None) -> NumberFormat:
         decisions = self.decisions

@@ -2,6 +2,7 @@
 
 Only included rows give evidence, and which rows are included depends on the notation. So the final
 plan is a fixed point: the rows that it includes show the kinds and the notation that it has.
+The exception is the kind of a key, which all rows decide (key_cells.py).
 """
 
 import contextlib
@@ -23,7 +24,12 @@ from exactring.ingest.plan.evidence import (
     gather_evidence,
     merge_evidence,
 )
-from exactring.ingest.plan.kinds import assign_kinds, list_provisional_names
+from exactring.ingest.plan.key_cells import (
+    infer_key_reading,
+    list_sampled_texts,
+    merge_cell_samples,
+)
+from exactring.ingest.plan.kinds import assign_kinds, list_doubtful_names, list_provisional_names
 from exactring.ingest.plan.notation_decisions import NotationDecider, is_read_alike
 from exactring.ingest.plan.notation_evidence import (
     NotationEvidence,
@@ -63,17 +69,18 @@ def resolve_plan(
     if any(item and item.has_invalid_cells for item in evidence):  # one error names all columns
         unresolved_names |= {name for name, kind in plan.feature_kinds.items() if kind == "text"}
     unresolved_names &= list_provisional_names(plan)
+    currency_names = {name for item in evidence if item for name in item.currencies}
+    unresolved_names |= list_doubtful_names(plan, currency_names)
     if evidence_hash == plan.evidence_hash and not unresolved_names:
         return plan
     select_rows = select_rows if plan.has_exclusions else None
     absent = [(plan, index, select_rows) for index, item in enumerate(evidence) if item is None]
     surveys = iter(list(runner.engine.map_tasks(_survey_split, absent)))
     complete = [item or next(surveys) for item in evidence]
-    revised = replace(plan, splits=assign_first_indices(_recount_splits(plan, complete)))
-    revised = _resample_columns(revised, complete, select_rows, runner.engine)
+    revised = _revise_kinds(plan, complete, select_rows, runner.engine)
     result = _apply_evidence(plan, revised, complete, select_rows, runner.engine)
     # A cell that failed in a wrong notation, or in a wrongly included row, contradicts no kind.
-    if unresolved_names and _has_same_readings(plan, result):
+    if unresolved_names and has_same_readings(plan, result):
         is_refused = any(item.has_invalid_cells for item in complete)
         with skip_unreadable_lines() if is_refused else contextlib.nullcontext():
             surveyed = survey_columns(
@@ -81,9 +88,29 @@ def resolve_plan(
             )
             revised = assign_kinds(revised, revised.samples | surveyed)
         result = _apply_evidence(plan, revised, complete, select_rows, runner.engine)
-    return replace(
-        result, evidence_hash=evidence_hash if _has_same_readings(plan, result) else None
-    )
+    return replace(result, evidence_hash=evidence_hash if has_same_readings(plan, result) else None)
+
+
+def resolve_selection_plan(
+    plan: ReadPlan, evidence: Sequence[ReadEvidence], select_rows: SelectRows, engine: Engine
+) -> ReadPlan:
+    """Like resolve_plan, for a plan whose features are stored."""
+    revised = _revise_kinds(plan, evidence, select_rows, engine)
+    return _apply_evidence(plan, revised, evidence, select_rows, engine)
+
+
+def has_same_readings(old: ReadPlan, new: ReadPlan) -> bool:
+    return all(old.get_split_reading(i) == new.get_split_reading(i) for i in range(len(old.splits)))
+
+
+def _revise_kinds(
+    plan: ReadPlan, evidence: Sequence[ReadEvidence], select_rows: SelectRows | None, engine: Engine
+) -> ReadPlan:
+    plan = replace(plan, splits=assign_first_indices(_recount_splits(plan, evidence)))
+    samples = functools.reduce(merge_cell_samples, (item.key_cells for item in evidence))
+    readings = {x: infer_key_reading(plan, x, list_sampled_texts(samples[x])) for x in samples}
+    plan = _resample_columns(plan, evidence, select_rows, engine)
+    return assign_kinds(replace(plan, key_readings=readings), plan.samples) if readings else plan
 
 
 def _apply_evidence(
@@ -107,10 +134,6 @@ def _apply_evidence(
             "each notation that the remaining rows show; pass --decimal-mark or --date-format"
         )
     return replace(plan, splits=splits)
-
-
-def _has_same_readings(old: ReadPlan, new: ReadPlan) -> bool:
-    return all(old.get_split_reading(i) == new.get_split_reading(i) for i in range(len(old.splits)))
 
 
 def _survey_split(plan: ReadPlan, index: int, select_rows: SelectRows | None) -> ReadEvidence:
@@ -151,10 +174,11 @@ def _resample_columns(
 
 def _are_kinds_alike(old: ReadPlan, new: ReadPlan) -> bool:
     are_codes_checked = {*new.integer_names} <= {*old.integer_names}
-    return are_codes_checked and (old.feature_kinds, old.key_kinds) == (
-        new.feature_kinds,
-        new.key_kinds,
-    )
+    kinds = [
+        (x.feature_kinds, x.key_kinds, [*map(x.get_notation(0).get_key_currency, x.key_kinds)])
+        for x in (old, new)
+    ]
+    return are_codes_checked and kinds[0] == kinds[1]
 
 
 def _revise_notations(

@@ -1,7 +1,6 @@
 """The first values of each column, from which its provisional kind follows."""
 
 import contextlib
-import math
 from collections.abc import Collection, Iterator
 
 import numpy as np
@@ -9,17 +8,11 @@ import numpy as np
 from exactring.engines.engine import Engine
 from exactring.errors import InputError
 from exactring.ingest.fit.inference import KindProfiles
+from exactring.ingest.plan.key_cells import infer_key_reading, measure_date_share
 from exactring.ingest.plan.read_plan import ColumnSample, KindProfile, ReadPlan
 from exactring.ingest.plan.split_reader import SelectRows, read_included_rows
 from exactring.ingest.sources.arrow_types import has_text_type
 from exactring.ingest.sources.chunk import CellError, Chunk, Column, convert_to_numpy
-from exactring.ingest.values.dates import (
-    STRPTIME_EARLIEST_YEAR,
-    DateRules,
-    list_date_formats,
-    parse_date,
-)
-from exactring.ingest.values.notation import DATE_ORDER_PATTERNS
 from exactring.ingest.values.text import build_text_array, encode_texts, get_text_rules, parse_texts
 
 INFERENCE_ROW_COUNT = 1024
@@ -77,18 +70,22 @@ def sample_columns(
         raise InputError(
             "the exclusions cover every record" if has_rows else "the input has no rows"
         )
-    profiles = KindProfiles(names, rules)
+    profiles = plan.build_profiles(names)
     sizes = np.array([len(item.texts) for item in values.values()], np.int64)
     profiles.add_texts(
         build_text_array(text for item in values.values() for text in sorted(item.texts)),
         np.repeat(np.arange(len(sizes), dtype=np.int32), sizes),
     )
+    key_names = roles.keys | roles.compared
     return {
         name: ColumnSample(
             profile=export_profile(profiles, name),
             has_row_numbers=len(item.texts) == row_count >= _MIN_ROW_NUMBER_COUNT
             and all(text.isascii() and text.isdecimal() for text in item.texts),
-            date_share=_measure_date_share(plan, name, item.texts),
+            date_share=measure_date_share(plan.rules, name, item.texts) if name in key_names else 0,
+            key_reading=infer_key_reading(plan, name, item.texts)
+            if name in key_names and plan.reads_all_key_cells
+            else None,
             missing_spellings=tuple(sorted(item.missing_spellings)),
         )
         for name, item in values.items()
@@ -119,15 +116,3 @@ def _suppress_excluded_errors(
 def export_profile(profiles: KindProfiles, name: str) -> KindProfile:
     counts, units = profiles.export_column(name)
     return KindProfile({key: count for key, count in counts.items() if count}, units)
-
-
-def _measure_date_share(plan: ReadPlan, name: str, texts: Collection[str]) -> float:
-    if not texts or name not in plan.roles.keys | plan.roles.compared:
-        return 0
-    formats = list_date_formats(plan.rules, name)
-    orders = [
-        DateRules(formats, STRPTIME_EARLIEST_YEAR, order, reads_weeks=True)
-        for order in DATE_ORDER_PATTERNS
-    ]
-    count = sum(not all(math.isnan(parse_date(text, item)) for item in orders) for text in texts)
-    return count / len(texts)

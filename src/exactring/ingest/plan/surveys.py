@@ -9,7 +9,6 @@ from exactring.engines.engine import map_chunks
 from exactring.engines.task_files import write_task_file
 from exactring.engines.task_runner import Task, TaskRunner
 from exactring.ingest.features import FeatureParser
-from exactring.ingest.fit.inference import KindProfiles
 from exactring.ingest.fit.vocabularies.shuffle import (
     CountWriter,
     Partitions,
@@ -71,7 +70,7 @@ def _classify_values(
     partitions: Partitions,
     spill_directory: Path,
 ) -> dict[str, KindProfile]:
-    profiles = KindProfiles(names, get_text_rules(plan.rules))
+    profiles = plan.build_profiles(names)
     for totals in sum_partitions(partitions, spill_directory):
         profiles.add_texts(totals["key"], convert_to_numpy(totals["column"]))
     return {name: export_profile(profiles, name) for name in names}

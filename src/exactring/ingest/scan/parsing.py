@@ -67,7 +67,9 @@ class ScanPlan:
 
     def find_unselected_record(self, chunk: Chunk) -> int | None:
         """In a rebuild, return the first excluded record that no recorded exclusion selects."""
-        match_rows = functools.partial(match_included_rows, self.key_plan, self.read_plan.rules)
+        match_rows = functools.partial(
+            match_included_rows, self.key_plan, self.read_plan.rules, is_rebuild=True
+        )
         return self.locator.find_unselected_record(chunk, match_rows) if self.locator else None
 
     def select_records(

@@ -18,7 +18,12 @@ from exactring.ingest.fit.labels import LabelValues, read_positive_labels
 from exactring.ingest.fit.numeric_stage import FittedNumeric, fit_candidates
 from exactring.ingest.fit.vocabularies.totals import KeyTotals, sum_key_counts
 from exactring.ingest.keys.accounting import check_options
-from exactring.ingest.keys.plan import CarriedExclusions, plan_keys, resolve_key_plan
+from exactring.ingest.keys.plan import (
+    CarriedExclusions,
+    adopt_stored_keys,
+    plan_keys,
+    resolve_key_plan,
+)
 from exactring.ingest.options import PrepareOptions
 from exactring.ingest.parent import ParentPackage
 from exactring.ingest.plan.kinds import list_uncertain_names
@@ -66,7 +71,8 @@ def scan_input(
 ) -> ScannedInput:
     """Raises InputError with all problems of the rows. A revision repeats only what it affects."""
     start_phase("exclusions")
-    read_plan, key_plan = draft, plan_keys(draft, options, carried, scratch_directory)
+    read_plan = adopt_stored_keys(draft, options, carried)
+    key_plan = plan_keys(read_plan, options, carried, scratch_directory)
     uncertain_names, scans = list[str](), list[Scan]()
     while True:
         start_phase("scan")
@@ -89,7 +95,7 @@ def scan_input(
         for scan in scans:
             downloads.add_scan(scan.path.name, scan.result.downloads)
         for path in earlier_paths - {scan.path for scan in scans}:
-            (scratch_directory / path.name).unlink(missing_ok=True)  # its cached rows
+            (scratch_directory / path.stem).unlink(missing_ok=True)  # its cached rows
         read_plan = _revise_read_plan(runner, plan, scans, uncertain_names)
         evidence = _list_by_split(plan, scans, [scan.result.key_evidence for scan in scans])
         if locator is not None:  # the bundle has the final types and distinct keys

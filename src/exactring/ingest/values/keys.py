@@ -22,6 +22,8 @@ from exactring.ingest.values.key_shapes import split_by_shape
 from exactring.ingest.values.notation import (
     ACCOUNTING_ZERO,
     AFFIX,
+    CURRENCY,
+    CURRENCY_CODE,
     GROUP_SPACES,
     FixedNotation,
     build_ambiguous_pattern,
@@ -44,7 +46,8 @@ from exactring.job.arrays import Int32Array
 FRACTION_PATTERN = r"\d:\d\d:\d\d[.,](\d+)"  # of a second
 _DIGITS = rf"[.,]?\d[\d.,_{GROUP_SPACES}]*(?:[eE][-+]?\d{{1,3}})?"
 _AMOUNT = rf'^"?(?:{AFFIX}{_DIGITS}{AFFIX}|{ACCOUNTING_ZERO}|(?i:true|false))"?$'
-_CODE = r"^(?:-?\d+|[A-Za-z]+\d+|\d+[A-Za-z]+\d*)$"  # its own key, like 007, CAD12 and 1E5
+_LETTER_CODE = r"^(?:[A-Za-z]+\d+|\d+[A-Za-z]+\d*)$"
+_CODE = rf"^-?\d+$|{_LETTER_CODE}"  # its own key, like 007, CAD12 and 1E5
 _PADDED = r"^[-+]?0\d"
 _SEVERAL_GROUPS = r"^[-+]?\d{1,3}(?:(?:\.\d{3}){2,}|(?:,\d{3}){2,})$"
 
@@ -83,6 +86,8 @@ def encode_keys(column: Column, kind: ColumnKind | None = None) -> CellKeys:
     is_candidate = convert_to_mask(texts.is_valid()) & match_pattern(cells, pattern)
     if is_candidate.any():
         is_candidate &= ~match_pattern(cells, _CODE)
+        if (currency := column.notation.get_key_currency(column.name)) is not None:
+            is_candidate &= ~match_other_currencies(pc.if_else(is_candidate, cells, None), currency)
     if not is_candidate.any():
         return CellKeys(texts, numbers, codes)
     cells = pc.if_else(is_candidate, cells, None)
@@ -90,6 +95,33 @@ def encode_keys(column: Column, kind: ColumnKind | None = None) -> CellKeys:
     # The canonical text of 2.000 is 2, which is another number if the point groups thousands.
     is_misleading = is_point_grouped & match_pattern(cells, r"^-?\d+\.000$")
     return CellKeys(pc.if_else(is_misleading, numbers, texts), numbers, codes)
+
+
+def match_amounts(texts: pa.Array) -> Mask:
+    """Return which of texts may be numbers, in any notation and with any currency."""
+    return match_pattern(texts, _AMOUNT) & ~match_pattern(texts, _LETTER_CODE)
+
+
+def extract_currencies(amounts: pa.Array) -> pa.Array:
+    """Return the currency of each of amounts, or null."""
+    has_currency = match_pattern(amounts, CURRENCY)
+    if not has_currency.any():
+        return pa.nulls(len(amounts), amounts.type)
+    matches = pc.extract_regex(pc.if_else(has_currency, amounts, None), f"(?P<name>{CURRENCY})")
+    return pc.struct_field(matches, "name")
+
+
+def match_currency_codes(currencies: pa.Array) -> Mask:
+    """Return which results of extract_currencies are like USD, and not a sign like $."""
+    return match_pattern(currencies, f"^(?:{CURRENCY_CODE})$")
+
+
+def match_other_currencies(amounts: pa.Array, expected: str) -> Mask:
+    """Return which of amounts are codes in a column whose StoredKeyColumn.currency is expected."""
+    currencies = extract_currencies(amounts)
+    if not expected:
+        return match_currency_codes(currencies)
+    return convert_to_mask(pc.not_equal(currencies, expected))
 
 
 def encode_named_keys(column: Column) -> CellKeys:

@@ -18,11 +18,13 @@ CURRENCY_SIGN = (
     r"\x{11fdd}-\x{11fe0}\x{1e2ff}\x{1ecb0}]"
 )
 # Codes are listed, because most other words beside a number make it a category, like "36 months".
-CURRENCY = (
-    rf"[A-Z]{{0,2}}{CURRENCY_SIGN}"
-    r"|USD|EUR|GBP|JPY|CHF|CAD|AUD|NZD|CNY|RMB|HKD|SGD|INR|KRW|SEK|NOK|DKK|PLN|CZK"
+CURRENCY_CODE = (
+    r"USD|EUR|GBP|JPY|CHF|CAD|AUD|NZD|CNY|RMB|HKD|SGD|INR|KRW|SEK|NOK|DKK|PLN|CZK"
     r"|HUF|RON|TRY|RUB|BRL|MXN|ZAR|AED|SAR|IDR|NGN|KES|(?:[Kk]r|Rs|Fr)\.?|Rp|zł|Kč|Ft|lei|円|元"
 )
+CURRENCY = rf"[A-Z]{{0,2}}{CURRENCY_SIGN}|{CURRENCY_CODE}"
+# An identifier like CAD-12300, or else a negative amount.
+HYPHENATED_CODE = rf"^(?:(?:{CURRENCY_CODE}) ?- ?\d[\d.]*|\d[\d.]* ?- ?(?:{CURRENCY_CODE}))$"
 GROUP_SPACES = r" '\x{2019}\x{a0}\x{2009}\x{202f}"
 AFFIX = rf"(?:[-+\x{{2212}}()%\s\x{{a0}}\x{{202f}}]|{CURRENCY})*"
 LAKH_INTEGER = r"[1-9]\d?(?:,\d\d)+,\d{3}"  # Indian grouping, as in 12,34,567
@@ -97,6 +99,10 @@ class Notation:
         """Return the kind of a feature or weight column, and None for any other."""
         return None
 
+    def get_key_currency(self, name: str) -> str | None:
+        """Return the currency that a key of this column loses, as in StoredKeyColumn.currency."""
+        return None
+
     def find_text_mark(self, name: str, shape: str) -> str:
         """Return the decimal mark of the categories that have this shape of key_shapes.py."""
         return "."
@@ -151,7 +157,11 @@ class FixedNotation(Notation):
     currencies: dict[str, set[str]] = field(default_factory=dict, compare=False)
     text_marks: dict[str, str] = field(default_factory=dict)  # by shape; overrides number_format
     has_shared_periods: bool = True  # whether a week or quarter format of all columns applies
+    key_currency: str | None = None
     applies_mark_to_keys = True
+
+    def get_key_currency(self, name: str) -> str | None:
+        return self.key_currency
 
     def find_number_format(self, name: str, shape: str | None = None) -> NumberFormat:
         return self.number_format._replace(decimal_mark=self.find_text_mark(name, shape or ""))

@@ -183,7 +183,10 @@ def _get_stored_notation(manifest: Manifest, name: str) -> Notation:
 
 
 def find_matching_records(
-    directory: Path, column_filter: ColumnFilter, keep_distinct: Callable[[StoredExclusion], None]
+    directory: Path,
+    column_filter: ColumnFilter,
+    keep_distinct: Callable[[StoredExclusion], None],
+    manifest: Manifest | None = None,
 ) -> SelectedRecords:
     """Return the records of a dataset that column_filter selects.
 
@@ -191,7 +194,7 @@ def find_matching_records(
     only in another spelling. Logs the values that match no record. keep_distinct receives the
     keys that are variants of a value that occurs too.
     """
-    manifest = read_manifest(directory)
+    manifest = manifest or read_manifest(directory)
     key_columns, rules = manifest.key_columns, _get_stored_rules(manifest)
     check_key_column(directory, manifest, column_filter)
     names, name = [column.name for column in key_columns], normalize_name(column_filter.column)

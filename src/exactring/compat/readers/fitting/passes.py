@@ -52,7 +52,13 @@ class Passes:
         def visit_rows(included: IncludedRows) -> int:
             rows = self._parse_rows(included)
             values = rows.features.values
-            check_for_codes(included.chunk, values, self._integer_columns, self.data.rules)
+            check_for_codes(
+                included.chunk,
+                values,
+                self._integer_columns,
+                self.data.rules,
+                self.data.reader_version,
+            )
             add_rows(rows)
             self._cache.add_rows(rows, included.chunk.cursor)
             return len(rows.is_included)

@@ -8,12 +8,15 @@ import pyarrow as pa
 from exactring.datasets.manifest import ValueRules
 from exactring.ingest.features import Float32Array
 from exactring.ingest.sources.arrow_types import has_text_type, may_hold_text
-from exactring.ingest.sources.chunk import Chunk
+from exactring.ingest.sources.chunk import Chunk, Mask
 from exactring.ingest.sources.lines import get_text_buffers
+from exactring.ingest.values.text import SPACES
 from exactring.job.arrays import Bytes, Int64Array
 from exactring.kernels.jit import compile_kernel
 
-_SPACE, _ZERO, _NINE = b" 09"
+_ZERO, _NINE = b"09"
+_IS_SPACE = np.arange(256) == ord(" ")
+_IS_PADDING = np.isin(np.arange(256), list(f'"{SPACES}'.encode()))  # what the parsers strip
 _MIN_LONG_INTEGER = np.float32(1e15)
 
 
@@ -25,11 +28,14 @@ class UncertainKindError(Exception):
         self.names = names
 
 
-@compile_kernel("boolean(Array(int64, 1, 'C', readonly=True), Array(uint8, 1, 'C', readonly=True))")
-def _has_leading_zero(offsets: Int64Array, content: Bytes) -> bool:
+@compile_kernel(
+    "boolean(Array(int64, 1, 'C', readonly=True), Array(uint8, 1, 'C', readonly=True),"
+    " Array(boolean, 1, 'C', readonly=True))"
+)
+def _has_leading_zero(offsets: Int64Array, content: Bytes, is_skipped: Mask) -> bool:
     for row in range(len(offsets) - 1):
         start, last = offsets[row], offsets[row + 1] - 1
-        while start < last and content[start] == _SPACE:
+        while start < last and is_skipped[content[start]]:
             start += 1
         if start < last and content[start] == _ZERO and _ZERO <= content[start + 1] <= _NINE:
             return True
@@ -46,7 +52,11 @@ def _has_long_integer(values: Float32Array, columns: Int64Array) -> bool:
 
 
 def check_for_codes(
-    chunk: Chunk, values: Float32Array, columns: dict[str, int], rules: ValueRules
+    chunk: Chunk,
+    values: Float32Array,
+    columns: dict[str, int],
+    rules: ValueRules,
+    reader_version: int,
 ) -> None:
     """Raise UncertainKindError if a column of integers has a leading zero or over 15 digits.
 
@@ -61,11 +71,12 @@ def check_for_codes(
             if may_hold_text(data_type):
                 cells = chunk.stack_columns(group, rules).cells
                 if has_text_type(cells) and _has_leading_zero(
-                    *get_text_buffers(cells.cast(pa.large_string()))
+                    *get_text_buffers(cells.cast(pa.large_string())), is_skipped
                 ):
                     return True
         return _has_long_integer(values, np.array([columns[name] for name in names], np.int64))
 
+    is_skipped = _IS_PADDING if reader_version >= 6 else _IS_SPACE
     types = dict(zip(chunk.table.column_names, chunk.table.schema.types, strict=True))
     if columns and has_code(list(columns)):
         raise UncertainKindError([name for name in columns if has_code([name])])

@@ -4,6 +4,7 @@ import codecs
 import csv
 import io
 import itertools
+import re
 from collections.abc import Iterator
 from typing import NamedTuple
 
@@ -13,7 +14,8 @@ from exactring.ingest.sources.request import ReadRequest
 
 HEAD_BYTES = 1 << 20
 _SEPARATORS = ",;\t|"
-_MAX_TITLE_ROWS = 100
+_MAX_TITLE_ROWS = _MAX_COMPARED_ROWS = 100
+_SEPARATING_COMMA = re.compile(r",(?![0-9 ])|[^-+0-9],[0-9]")  # unlike in 52,31 or "Smith, Ann"
 _MAX_FIELD_LENGTH = 1 << 26  # above the size of any block
 
 
@@ -66,11 +68,27 @@ def _build_given_header(head: bytes, request: ReadRequest) -> Header:
     """Choose the separator that splits the first record nearest to the number of given names."""
     names, row_count = list(request.dialect.column_names or ()), request.dialect.header_rows - 1
 
-    def measure_mismatch(separator: str) -> int:
+    def list_records(separator: str, count: int) -> list[list[str]]:
         records = itertools.islice(iterate_records(head, separator), row_count, None)
-        return abs(len(next((fields for fields, _ in records if fields), [])) - len(names))
+        return [*itertools.islice((fields for fields, _ in records if fields), count)] or [[]]
 
-    separator = min(request.dialect.separator or _SEPARATORS, key=measure_mismatch)
+    def rank_separator(separator: str) -> tuple[int, int]:
+        records = list_records(separator, _MAX_COMPARED_ROWS)
+        mismatch_count = sum(len(fields) != len(names) for fields in records)
+        if separator == ",":
+            return mismatch_count, 1
+        has_text_commas = not any(_SEPARATING_COMMA.search(x) for item in records for x in item)
+        return mismatch_count, 0 if separator == "\t" or has_text_commas else 2
+
+    mismatches = {
+        separator: abs(len(list_records(separator, 1)[0]) - len(names))
+        for separator in request.dialect.separator or _SEPARATORS
+    }
+    nearest = [item for item, count in mismatches.items() if count == min(mismatches.values())]
+    separator = nearest[0]
+    if request.dialect.reader_version >= 6:  # 52,31;4,75;1 has as many commas as semicolons
+        present = [item for item in nearest if item == separator or item.encode() in head]
+        separator = min(present, key=rank_separator) if len(present) > 1 else separator
     return Header(names, separator, 0, _count_lines(head, separator, row_count))
 
 

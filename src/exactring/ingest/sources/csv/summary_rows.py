@@ -187,6 +187,7 @@ class _RowText(NamedTuple):
     is_unique: bool  # no neighbour has word in the same column
     gap_count: int  # of its empty cells, and its word among numbers, that records do not have
     filled_count: int
+    is_among_words: bool  # the records have words without digits in the column of word
 
 
 def _describe_text(fields: list[str], neighbours: list[list[str]]) -> _RowText:
@@ -211,7 +212,10 @@ def _describe_text(fields: list[str], neighbours: list[list[str]]) -> _RowText:
         is_numeric = [bool(item[column]) and not has_word(item[column]) for item in records]
         gap_count += 2 * (4 * sum(is_numeric) > 3 * len(records))
     filled_count = sum(map(bool, fields))
-    return _RowText(word, caption is not None, len(words), not peers, gap_count, filled_count)
+    cells = [item[column] for item in records]
+    is_among_words = all(has_word(cell) and not re.search("[0-9]", cell) for cell in cells)
+    counts = gap_count, filled_count
+    return _RowText(word, caption is not None, len(words), not peers, *counts, is_among_words)
 
 
 class ProbeSums(msgspec.Struct, frozen=True):
@@ -331,6 +335,8 @@ class SummaryFinder:
         """
         if _NEVER_A_CATEGORY.fullmatch(text.word):
             return True
+        if matches.max() == _IS_COPY and text.is_among_words and text.gap_count == 0:
+            return False  # the record above with another category, and not its total
         is_unusual = text.is_unique or text.gap_count > 0
         strong_count = _count_distinct(values, np.isin(matches, (_IS_PRECISE_MEAN, _IS_SUM)))
         is_majority = 2 * np.count_nonzero(matches) >= np.isfinite(values).sum() > 0

@@ -1,0 +1,231 @@
+"""`prepare`, a job, `evaluate`, a warm start, a lift and `rebuild` select the same records."""
+
+import json
+import random
+
+import pytest
+
+from exactring import api
+from exactring.audit.rebuild import rebuild_dataset
+from exactring.audit.run_settings import load_job_or_bundle
+from exactring.datasets.manifest import read_manifest
+from exactring.errors import InputError
+from exactring.ingest.options import Dialect
+from tests.support.exclusions import (
+    exclude_range,
+    exclude_values,
+    list_excluded,
+    list_job_excluded,
+    write_bundle_preprocessing,
+    write_job_file,
+)
+from tests.support.ingest.weekly_keys import prepare_week
+from tests.support.tables import format_csv
+
+# The keys of each pattern are in the order of their numbers. Each is another borrower's.
+PATTERNS = {
+    "integers": ["{}"],
+    "padding": ["{}", "00{}"],
+    "case": ["Ab{}", "aB{}", "AB{}"],
+    "currency prefix": ["CAD-{}"],
+    "several currencies": ["USD-{}", "EUR-{}", "GBP-{}"],
+    "currency and space": ["USD {}", "EUR {}"],
+    "currency suffix": ["{}-USD", "{}-EUR"],
+    "currency signs": ["A${}", "B${}"],
+    "brackets": ["({})"],
+    "letter suffix": ["{}-A"],
+    "late text keys": ["{}", "A{}"],
+    "late currency": ["{}", "CHF-{}"],
+}
+NUMBERS = range(1000, 1600)
+ROLES = {"keys": ["id"], "ignore": ["row"]}
+
+
+def write_keys(preparer, keys):
+    rows = range(len(keys))
+    columns = {"age": [20 + row % 7 for row in rows], "default": [row % 2 for row in rows]}
+    return preparer.write_file(format_csv({"id": keys, "row": [*map(str, rows)], **columns}))
+
+
+def train_bundle(dataset, *sections):
+    run, bundle = dataset.with_suffix(".run"), dataset.with_suffix(".bundle")
+    api.train(write_job_file(dataset, *sections), run)
+    api.export(run, bundle)
+    return bundle
+
+
+def plan_warm_start(dataset, bundle):
+    path = write_job_file(dataset)
+    path.write_text(f'model.warm_start = "{bundle}"\n{path.read_text()}')
+    load_job_or_bundle(path)
+
+
+@pytest.mark.parametrize("name", PATTERNS)
+def test_all_routes_select_the_same_records(preparer, tmp_path, name):
+    generator, patterns = random.Random(name), PATTERNS[name]
+    numbers = range(1000, 2100) if name.startswith("late") else NUMBERS
+    keys = [pattern.format(number) for pattern in patterns for number in numbers]
+    values, first = generator.sample(keys[: len(numbers) // 2] + keys[-50:], 5), numbers[-200]
+    selected = {*values}
+    filters, sections = [exclude_values("id", *values)], [f"values = {json.dumps(values)}"]
+    if len(patterns) == 1 or patterns[-1][0].isalpha():
+        ends = [patterns[-1].format(number) for number in (first, first + 20)]
+        selected |= {patterns[-1].format(number) for number in range(first, first + 21)}
+        filters.append(exclude_range("id", *ends))
+        sections.append(f'minimum = "{ends[0]}"\nmaximum = "{ends[1]}"')
+    sections = [f'column = "id"\n{item}' for item in sections]
+    expected = [row for row, key in enumerate(keys) if key in selected]
+    source = write_keys(preparer, keys)
+
+    shuffled = generator.sample(keys, len(keys))
+    parts = [write_keys(preparer, part) for part in (shuffled[:70], shuffled[70:])]
+    result = preparer.prepare_inputs(parts, excluded_filters=filters, **ROLES)
+    assert {shuffled[row] for row in list_excluded(result)} == selected
+
+    result = preparer.prepare_inputs(source, excluded_filters=filters, **ROLES)
+    assert list_excluded(result) == expected
+    rebuild_dataset(train_bundle(preparer.output), source, tmp_path / "rebuilt")
+    assert read_manifest(tmp_path / "rebuilt") == result.manifest
+
+    preparer.prepare_inputs(source, **ROLES)
+    dataset = preparer.output
+    assert list_job_excluded(dataset, *sections) == expected
+    bundle = train_bundle(dataset, *sections)
+
+    metrics = api.load_model(bundle).evaluate(source, by=["row"], excluded_filters=filters).metrics
+    assert metrics.row_count == len(keys) - len(expected)
+    assert {int(item.value) for item in metrics.segments} == {*range(len(keys))} - {*expected}
+
+    result = preparer.prepare_inputs(source, preprocessing=bundle)
+    assert list_excluded(result) == expected
+    assert "in an earlier dataset" not in str(result.warnings)
+    plan_warm_start(preparer.output, bundle)
+
+    lifts = [f"id={values[0]}"]
+    result = preparer.prepare_inputs(source, preprocessing=bundle, lifted_exclusions=lifts)
+    assert list_excluded(result) == [row for row in expected if keys[row] != values[0]]
+    assert "in an earlier dataset" not in str(result.warnings)
+    plan_warm_start(preparer.output, bundle)
+
+    # The key with the same number in the next pattern is another borrower's.
+    other = keys[(keys.index(values[0]) + len(numbers) + (len(patterns) == 1)) % len(keys)]
+    others = [exclude_values("id", other, *values[1:]), *filters[1:]]
+    preparer.prepare_inputs(source, preprocessing=dataset, excluded_filters=others)
+    with pytest.raises(InputError, match="excludes values of column 'id'"):
+        plan_warm_start(preparer.output, bundle)
+
+
+@pytest.mark.parametrize(
+    "versions", [(2, 6), (3, 6), (3, 4, 6), (3, 5, 6), (4, 6), (5, 6)], ids=str
+)
+@pytest.mark.parametrize(
+    "pattern", ["{}", "+49151{}", "12.34{}.678", "{},00", ".{}", "CAD-{}", "USD {}", "L-{}"]
+)
+def test_exclusion_of_each_reader_version_carries_over(preparer, versions, pattern):
+    numbers = range(1, 10) if "678" in pattern else range(1001, 1400, 2)
+    keys = [*map(pattern.format, numbers)]
+    if "," in pattern:
+        rows = "".join(f"{key};{row % 7},5;{row % 2}\n" for row, key in enumerate(keys))
+        source = preparer.write_file(f"id;age;default\n{rows}")
+    else:
+        source = write_keys(preparer, keys)
+    options = {"keys": ["id"], "excluded_filters": [exclude_values("id", keys[4])]}
+    if 5 in versions[1:] and pattern[0] in "CU":
+        pytest.skip("reader version 5 refuses this conversion")
+    for version in (*versions, 6):
+        result = preparer.prepare_inputs(source, Dialect(reader_version=version), **options)
+        options = {"preprocessing": preparer.output}
+        assert version < 6 or list_excluded(result) == [4]
+    assert list_job_excluded(preparer.output, f'column = "id"\nvalues = ["{keys[4]}"]') == []
+    result = preparer.prepare_inputs(source, lifted_exclusions=[f"id={keys[4]}"], **options)
+    assert list_excluded(result) == []
+
+
+def test_converted_exclusion_selects_the_plain_number_of_a_later_export(preparer):
+    keys = [f"49151{number}" for number in NUMBERS]
+    spelled = [[f"+{key}" for key in keys]]
+    prepare_week(preparer, spelled, f"+{keys[4]}", dialect=Dialect(reader_version=3))
+    assert prepare_week(preparer, [keys]) == [4]
+
+
+def test_amounts_of_reader_5_become_keys(preparer, caplog):
+    keys = [f"{code}-{number}" for number in NUMBERS for code in ("USD", "EUR")]
+    released = {"dialect": Dialect(reader_version=5)}
+    assert prepare_week(preparer, [keys], "USD-1001", **released) == [2, 3]
+    assert list_job_excluded(preparer.output, 'column = "id"\nvalues = ["USD-1002"]') == [4, 5]
+    assert "stored such keys as amounts" in caplog.text
+    assert prepare_week(preparer, [keys], "USD-1003") == [2, 3, 6]
+    assert "'EUR-1001', 'USD-1001'; those records are excluded" in str(preparer.result.warnings)
+    assert prepare_week(preparer, [keys], lifted_exclusions=["id=EUR-1001"]) == [2, 6]
+
+
+def test_inverted_range_of_reader_5_must_be_restated(preparer):
+    keys, filters = [f"CAD-{number}" for number in NUMBERS], [exclude_range("id", "CAD-1590")]
+    prepare_week(preparer, [keys], excluded_filters=filters, dialect=Dialect(reader_version=5))
+    with pytest.raises(InputError, match=r"negative amounts.*--lift-exclusion id"):
+        prepare_week(preparer, [keys])
+    options = {"excluded_filters": filters, "lifted_exclusions": ["id"]}
+    assert prepare_week(preparer, [keys], **options) == [*range(590, 600)]
+
+
+@pytest.mark.parametrize("roles", [{"keys": ["id"]}, {"ignore": ["id"]}])
+@pytest.mark.parametrize(
+    ("pattern", "later_key"), [("CAD-{}", "USD-1005"), ("USD {}", "EUR 1005"), ("{}", "EUR 1005")]
+)
+def test_carried_value_selects_no_key_of_another_currency(preparer, roles, pattern, later_key):
+    keys = [*map(pattern.format, NUMBERS)]
+    prepare_week(preparer, [keys], keys[5], **roles)
+    assert prepare_week(preparer, [[*keys, later_key]], allow_unmatched=["id"], **roles) == [5]
+
+
+def test_job_refuses_a_currency_that_the_integer_keys_lack(preparer):
+    prepare_week(preparer, [NUMBERS])
+    with pytest.raises(InputError, match="without that currency"):
+        list_job_excluded(preparer.output, 'column = "id"\nvalues = ["USD 1005"]')
+
+
+def test_amounts_with_one_currency_stay_numbers(preparer):
+    amounts, filters = ["USD 900", "USD 1,007.50", "USD -5"], [exclude_range("id", "USD 1000")]
+    for roles in {"keys": ["id"]}, {"ignore": ["id"]}:
+        options = {"excluded_filters": filters, "preprocessing": None, **roles}
+        assert prepare_week(preparer, [amounts], "-5", **options) == [1]
+
+
+def test_padded_lift_lifts_the_integer(preparer):
+    padded = [[f"{number:08}" for number in NUMBERS]]
+    prepare_week(preparer, [NUMBERS], 1007)
+    assert prepare_week(preparer, padded, lifted_exclusions=["id=00001007"]) == []
+    assert preparer.result.manifest.key_columns[0].type == "integer"
+    assert prepare_week(preparer, [NUMBERS]) == []
+    assert prepare_week(preparer, padded, 1007) == [7]
+
+
+def test_padded_lift_beside_its_integer_keeps_the_exclusion(preparer):
+    prepare_week(preparer, [NUMBERS], 1007)
+    keys = [[*NUMBERS, "001007"]]
+    assert prepare_week(preparer, keys, lifted_exclusions=["id=001007"]) == [7]
+    assert prepare_week(preparer, keys) == [7]
+
+
+@pytest.mark.parametrize("is_in_job", [False, True])
+def test_lifted_month_keeps_the_exclusion_of_one_of_its_days(preparer, is_in_job):
+    days = [[f"2020-{month:02}-{day:02}" for month in (1, 2, 3) for day in range(1, 21)]]
+    prepare_week(preparer, days, "2020-02-10")
+    if is_in_job:
+        parent = write_bundle_preprocessing(preparer.output, 'column = "id"\nvalues = ["2020-02"]')
+    else:
+        assert prepare_week(preparer, days, "2020-02") == [*range(20, 40)]
+        parent = preparer.output
+    lifts = {"preprocessing": parent, "lifted_exclusions": ["id=2020-02"]}
+    assert prepare_week(preparer, days, **lifts) == [29]
+    lifts["lifted_exclusions"] = ["id=2020-02-01"]
+    assert prepare_week(preparer, days, **lifts) == [*range(21, 40)]
+
+
+def test_warm_start_does_not_take_the_lift_of_another_key(preparer):
+    keys = [f"{prefix}{number}" for prefix in ("Ab", "aB") for number in NUMBERS]
+    prepare_week(preparer, [keys], "aB1005")
+    bundle = train_bundle(dataset := preparer.output, 'column = "id"\nvalues = ["Ab1005"]')
+    prepare_week(preparer, [keys], preprocessing=dataset, lifted_exclusions=["id=aB1005"])
+    with pytest.raises(InputError, match="excludes values of column 'id'"):
+        plan_warm_start(preparer.output, bundle)
