@@ -12,7 +12,10 @@ min_workers=${MIN_WORKERS:-$((SLURM_NTASKS / 2 + 1))}
 idle_timeout_s=${IDLE_TIMEOUT_S:-900} poll_interval_s=${POLL_INTERVAL_S:-5}
 credentials=$directory/credentials bundle=$directory/bundle
 url=https://$SLURMD_NODENAME:$port
-[ -d "$credentials" ] || exactring credentials --output "$credentials"
+# The marker is that of an interrupted `credentials`, whose repetition repairs the files.
+if [ ! -e "$credentials/ca.pem" ] || compgen -G "$credentials/.*.partial" > /dev/null; then
+  exactring credentials --output "$credentials"
+fi
 
 exit_with_error() {
   echo "error: $1" >&2

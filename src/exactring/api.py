@@ -284,7 +284,7 @@ def evaluate(
         if against is None
         else _open_model(against, None, credentials, scheduler) as other,
     ):
-        requirements = assign_targets(requirements, model)
+        requirements = assign_targets(requirements, model, other, against_column)
         metrics = evaluate_model(
             model,
             select_snapshot(inputs, snapshot),

@@ -12,6 +12,7 @@ from exactring import api
 from exactring.audit.rebuild import rebuild_dataset
 from exactring.errors import MismatchError
 from exactring.ingest.options import ColumnFilter
+from exactring.system.files import hash_file
 from tests.support.audit.rebuild import (
     JOB,
     build_bundle,
@@ -22,7 +23,7 @@ from tests.support.audit.rebuild import (
     edit_lineage,
     write_rows,
 )
-from tests.support.bundles import train_and_export
+from tests.support.bundles import edit_summary, train_and_export
 from tests.support.exclusions import exclude_values
 
 HIDDEN_OPTIONS = {
@@ -169,3 +170,24 @@ def test_an_undecodable_source_is_a_mismatch(tmp_path, name):
     path.write_bytes(content)
     with pytest.raises(MismatchError, match="absent or altered"):
         rebuild_dataset(bundle, path, tmp_path / "rebuilt")
+
+
+@pytest.mark.parametrize("name", ["schema.json", "distributions.json"])
+def test_a_sidecar_of_other_files_is_a_mismatch(tmp_path, name):
+    def write_source(path, date_format, offset):
+        dates = [date_format.format(day=1 + x % 28, month=1 + x % 12) for x in range(40)]
+        rows = build_rows(offset).append_column("opened", pa.array(dates))
+        return write_rows(path, rows)
+
+    source = write_source(tmp_path / "loans.csv", "{day:02}/{month:02}/2023", 0)
+    other = write_source(tmp_path / "other.csv", "{month:02}/{day:02}/2023", 1)
+    bundle = build_bundle(tmp_path, source, keys=["id"])
+    api.prepare(other, tmp_path / "other", label=build_options(keys=["id"]))
+    path, package = (bundle / "preprocessing" / x for x in (name, "package.json"))
+    old_hash = hash_file(path)
+    hashes = (hash_file(tmp_path / x / "manifest.json") for x in ("other", "dataset"))
+    path.write_text((tmp_path / "other" / name).read_text().replace(*hashes))
+    package.write_text(package.read_text().replace(old_hash, hash_file(path)))
+    edit_summary(bundle, package_hash=hash_file(package))
+    with pytest.raises(MismatchError, match=f"another {name}"):
+        rebuild_dataset(bundle, source, tmp_path / "rebuilt")

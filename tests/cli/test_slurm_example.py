@@ -117,3 +117,10 @@ def test_sigterm_during_the_export_leaves_only_the_bundle(tmp_path):
     with submit_job(tmp_path, 12, BASH_ENV=str(hook)) as process:
         assert process.wait(COMMAND_TIMEOUT_S) == 0
     assert [path.name for path in tmp_path.glob("bundle*")] == ["bundle"]
+
+
+def test_interrupted_credentials_are_written_again(tmp_path):
+    (credentials := tmp_path / "credentials").mkdir()
+    (credentials / ".ca.pem.partial").touch()
+    with submit_job(tmp_path, 12) as process:
+        assert process.wait(COMMAND_TIMEOUT_S) == 0

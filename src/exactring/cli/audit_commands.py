@@ -278,7 +278,7 @@ def run_evaluate(
         if against is None
         else open_model(against, credentials, None, thread_count, scheduler) as other,
     ):
-        requirements = assign_targets(requirements, model)
+        requirements = assign_targets(requirements, model, other, against_columns)
         metrics, _ = evaluate_model(
             model,
             select_snapshot(inputs, snapshot),

@@ -7,6 +7,7 @@ from typing import NamedTuple
 
 from exactring.datasets.manifest import Target
 from exactring.errors import InputError, MismatchError
+from exactring.scoring.against import AgainstColumns, match_columns, match_targets
 from exactring.scoring.loaded_model import ModelPackage
 from exactring.scoring.metrics import Difference, Metrics, Scores
 from exactring.scoring.target_outputs import find_target
@@ -58,11 +59,24 @@ def parse_requirements(texts: str | Sequence[str], has_comparison: bool) -> list
     return requirements
 
 
-def assign_targets(requirements: Sequence[Requirement], model: ModelPackage) -> list[Requirement]:
-    """Repeat a requirement that names no target for each target that has its metric."""
+def assign_targets(
+    requirements: Sequence[Requirement],
+    model: ModelPackage,
+    other: ModelPackage | None,
+    against_columns: AgainstColumns,
+) -> list[Requirement]:
+    """Repeat a requirement that names no target for each target that has its metric.
+
+    Only the targets that are compared with other or against_columns have differences.
+    """
     assigned = []
     for item in requirements:
         indices: Sequence[int] = range(len(model.target_names))
+        if item.difference_field:
+            matches = (
+                match_targets(model, other) if other else match_columns(model, against_columns)
+            )
+            indices = sorted(matches) or indices
         if item.target is not None:
             indices = [find_target(model.target_names, item.target, "--require")]
         targets = [model.targets[index] if model.targets else None for index in indices]

@@ -5,11 +5,12 @@ from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
 
 import numpy as np
+import pyarrow.parquet as pq
 from msgspec import UNSET
 from msgspec.structs import replace
 
 from exactring.datasets.manifest import KeyType, Manifest, hash_manifest
-from exactring.datasets.stored_exclusions import list_dataset_items
+from exactring.datasets.stored_exclusions import StoredExclusions, list_dataset_items
 from exactring.datasets.stored_lineage import LINEAGE_NAME, DatasetLineage, SourceRecord
 from exactring.errors import MismatchError
 from exactring.ingest.cells.hash_trees import RANGE_ENTRY
@@ -38,6 +39,7 @@ from exactring.ingest.rebuild.claims import (
 from exactring.ingest.rebuild.exclusion_options import decode_exclusion_options
 from exactring.ingest.rebuild.pairing import Pairing
 from exactring.ingest.rebuild.record_indices import RecordLocator, SourceLayout
+from exactring.ingest.rebuild.sidecars import compare_sidecars
 from exactring.ingest.rebuild.snapshot_files import add_unread_counts, count_unread_files
 from exactring.ingest.sources.source import Source
 from exactring.numerics.sampling.ranges import merge_ranges
@@ -56,6 +58,7 @@ class RebuildVerifier:
         self.claims, self.locator, self._pairing = claims, locator, pairing
         self.is_finished = False  # if so, a later InputError concerns the output and not the rows
         self._differences: list[Difference] = []
+        self._sidecar_warnings: list[str] = []
         self._unproved_records: dict[int, int] = {}  # by the index in pairing
 
     def get_carried_exclusions(self) -> CarriedExclusions:
@@ -156,6 +159,7 @@ class RebuildVerifier:
             raise build_retained_error(
                 column, index, claims.skipped.build_mask(index, index + 1)[0]
             )
+        self._sidecar_warnings = compare_sidecars(claims, self._pairing, directory)
         job_items = claims.exclusions.job_items or ()
         for column in sorted({item.column for item in job_items}):
             for start, is_match in match_job_items(directory, column, job_items, part_directory):
@@ -172,14 +176,16 @@ class RebuildVerifier:
         claims = self.claims
         indices = [index for index, item in enumerate(self._pairing) if item.source]
         found = {indices[x]: record for part in reversed(unselected) for x, record in part.items()}
-        for index, (record, _, is_identical) in enumerate(self._pairing):
+        for index, (record, source, is_identical) in enumerate(self._pairing):
             excluded_count = len(_get_records(record)) - (record.included_count or 0)
             if is_identical and index not in found:
                 continue
             if not is_identical and excluded_count <= self._count_recorded_exclusions(index):
                 continue
             first_index = found.get(index, _get_records(record).start)
-            if record.is_substitute or claims.may_omit_input:
+            is_counted = excluded_count <= self._count_recorded_exclusions(index)
+            is_explained = record.is_substitute or claims.may_omit_input
+            if is_explained or (is_counted and _has_named_zone(source, claims.exclusions)):
                 self._unproved_records[index] = first_index
             elif is_identical:
                 raise FalseLineageError(
@@ -217,7 +223,7 @@ class RebuildVerifier:
         warnings += (
             f"the dataset excludes records of {self._pairing[index].record.name!r}, from record "
             f"{record} on, that no recorded exclusion selects. That is expected only if it came "
-            "from `rebuild`; the original bundle then has the proof"
+            "from `rebuild`, or if the rules of its keys' time zone have changed"
             for index, record in self._unproved_records.items()
         )
         warnings += (
@@ -228,7 +234,7 @@ class RebuildVerifier:
         filters = decode_exclusion_options(self.claims.lineage).excluded_filters
         names = {normalize_name(item.column) for item in filters}
         names -= self.claims.exclusions.list_columns()
-        return warnings + list(map(describe_unchecked_column, sorted(names)))
+        return [*warnings, *self._sidecar_warnings, *map(describe_unchecked_column, sorted(names))]
 
     def _list_differences(self, record: SourceRecord) -> list[Difference]:
         records = _get_records(record) if record.included_count else range(0)
@@ -265,6 +271,17 @@ def list_attempts(
     for dialect in list_dialects(claims, pairing):
         verifier = RebuildVerifier(claims, pairing, locator, unread_counts)
         yield keep_blank_rows(dialect) if locator.keeps_blank_rows else dialect, verifier
+
+
+def _has_named_zone(source: Source | None, exclusions: StoredExclusions) -> bool:
+    """A revision of the time zone database can move a compared instant to another day."""
+    if source is None or source.format != "parquet":
+        return False
+    with source.open_file(buffering=0) as file:
+        fields = [
+            x for x in pq.read_schema(file) if getattr(x.type, "tz", None) not in (None, "UTC")
+        ]
+    return any(normalize_name(field.name) in exclusions.list_columns() for field in fields)
 
 
 def _has_difference(outer: Difference, inner: Difference) -> bool:
