@@ -15,6 +15,8 @@ from exactring.cluster.machine.handover.attempts import summarize_attempt
 from exactring.cluster.replica import Replica
 from exactring.storage.checkpoints import store as checkpoint_store
 from exactring.storage.checkpoints.store import CheckpointStore
+from exactring.storage.directories.run_deletion import free_exported_runs
+from exactring.storage.directories.run_paths import list_run_directories
 from exactring.storage.directories.stored_runs import describe_runs, is_run_exported
 from tests.support.cluster.handover_copies import TIMEOUT_S, build_chunk
 from tests.support.cluster.handover_copies import create_directories as create_directories
@@ -270,3 +272,82 @@ def test_receiver_leaves_the_room_that_the_leader_names(create_directories, monk
     assert not hand_over(leaver, others, save_byte_count=10 * MIB).is_complete
     assert [count_chunk_bytes(other) for other in others] == [0, 0]
     assert hand_over(leaver, others, save_byte_count=9 * MIB).is_complete
+
+
+def export_week(week):
+    return replace(week, record=replace(week.record, exported_step=week.record.step))
+
+
+def test_receiver_of_chunks_learns_that_its_exported_run_was_resumed(create_directories):
+    leaver, *others = create_directories([None] * 5)
+    store_week(leaver, week := build_week(1, 8))
+    for other in others[:2]:
+        store_week(other, week, steps=[8])
+    stale = [store_week(other, export_week(build_week(1)), steps=[2]) for other in others[2:]]
+    assert hand_over(leaver, others).is_complete
+    assert not any(is_run_exported(store.directory) for store in stale)
+
+
+def test_edit_at_the_step_of_a_deleted_export_is_handed_over(create_directories):
+    leaver, *others = create_directories([None] * 3)
+    week = build_week(1)
+    for other in others:
+        earlier = replace(week.record, job_hashes=("0" * 64,), exported_step=4)
+        store = store_week(other, week)
+        store._state_file.write_state(replace(store._state_file.read_state(), published=earlier))
+        free_exported_runs(other.path, None)
+    edited = replace(week.record, job_hashes=("0" * 64, *week.record.job_hashes))
+    store_week(leaver, week := replace(week, record=edited))
+    assert hand_over(leaver, others).is_complete
+    assert all(has_whole_week(other, week) for other in others)
+    assert not describe_runs(others[0].path).inactive[0].is_deleted_copy
+
+
+def test_receiver_with_a_damaged_state_keeps_one_directory_for_the_run(create_directories):
+    leaver, *others = create_directories([None] * 3)
+    store_week(leaver, week := build_week(1))
+    directory = store_week(others[0], week).directory
+    (directory / "history/state.json").write_text("damaged")
+    assert hand_over(leaver, others).is_complete
+    assert list_run_directories(others[0].path) == [directory] and has_whole_week(others[0], week)
+
+
+def test_unreadable_run_of_a_receiver_does_not_block_another(create_directories, monkeypatch):
+    leaver, *others = create_directories([None] * 3)
+    store_week(leaver, build_week(1), is_current=True)
+    store_week(leaver, build_week(2))
+    for other in others:
+        store_week(other, build_week(1), is_current=True)
+    path = store_week(others[0], build_week(3)).directory / "history/state.json"
+    fail_calls(monkeypatch, "open", path.__eq__)
+    assert hand_over(leaver, others).is_complete
+
+
+def test_receiver_whose_listing_fails_counts_as_staying(create_directories, monkeypatch):
+    leaver, *others = create_directories([None] * 3)
+    store_week(leaver, build_week(1))
+    fail_calls(monkeypatch, "open", lambda path: path.is_relative_to(others[0].path))
+    result = hand_over(leaver, others)
+    assert (result.is_complete, result.staying_count) == (False, 2)
+
+
+def test_state_that_seems_damaged_in_one_read_is_not_omitted(create_directories, monkeypatch):
+    leaver, *others = create_directories([None] * 3)
+    path = store_week(leaver, build_week(1)).directory / "history/state.json"
+    read_bytes, faults = Path.read_bytes, iter([True])
+    monkeypatch.setattr(
+        Path, "read_bytes", lambda p: b"" if p == path and next(faults, False) else read_bytes(p)
+    )
+    assert not hand_over(leaver, others).is_complete
+
+
+def test_directory_that_the_next_job_would_take_confirms_no_chunk(create_directories):
+    leaver, *others = create_directories([None] * 5)
+    for machine in (leaver, *others[:2]):
+        store_week(machine, build_week(1), steps=None if machine is leaver else (), is_current=True)
+    for other in others[2:]:  # it has promised a leader that had not found the run yet
+        state_file = Replica(other.path)._state_file
+        state_file.write_state(
+            replace(state_file.read_state(), promised_epoch=2, settings_hash=None)
+        )
+    assert hand_over(leaver, others).machines == {other.peer.machine for other in others[:2]}

@@ -3,7 +3,7 @@
 from msgspec import Struct
 
 from exactring.cluster.protocol import Peer
-from exactring.storage.commit_record import Hash, Natural, Retention
+from exactring.storage.commit_record import DeletedRun, Hash, Natural, Retention
 
 ChunkKey = tuple[Natural, bytes]  # chunk index and state hash
 MAX_FRAME_BYTES = 1 << 32  # a history has the whole ledger and every archive's manifest
@@ -23,9 +23,9 @@ class RunListing(Struct, frozen=True):
     chunks: dict[Natural, set[ChunkKey]] = {}  # by step
     disk_id: str = ""  # of the machine in that run
     promise: tuple[Natural, str] = (0, "")
-    deleted_step: Natural | None = None  # the last one, if the machine has deleted the run
+    deletion: DeletedRun | None = None  # if the machine has deleted the run
     blob_hashes: frozenset[str] = frozenset()  # unverified
-    is_current: bool = False  # on the machine that answers
+    is_current: bool = False  # on the machine that answers, whose directory no other job takes
 
 
 class ListingRequest(Struct, frozen=True, tag=True):
@@ -44,6 +44,7 @@ class PeerListing(Struct, frozen=True):
     former_disk_ids: tuple[str, ...] = ()  # of its peers under earlier coordinator URLs
     rolling_byte_count: Natural = 0  # the part of free_byte_count that permanent copies must leave
     is_preemptible: bool = False
+    has_failed: bool = False  # it could not read its disk, so the other fields are void
 
 
 class ChunkOffer(Struct, frozen=True, tag=True):

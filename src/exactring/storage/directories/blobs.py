@@ -20,7 +20,7 @@ class DamagedHistoryError(OSError):
 
 def is_media_error(error: OSError) -> bool:
     """Return whether the disk failed to supply a file's content, as for a bad sector."""
-    return error.errno in (errno.EIO, errno.EBADMSG)
+    return error.errno in (errno.EIO, errno.EBADMSG, errno.EUCLEAN)
 
 
 class Blob(msgspec.Struct, frozen=True):

@@ -127,6 +127,11 @@ class HistoryReader:
             ledger = read_block(file, state.ledger.byte_count)
         return HistoryDelta(record, job, list(manifests.values()), ledger)
 
+    def read_records(self) -> tuple[CommitRecord | None, CommitRecord | None]:
+        """Return the stored and the published record of one read, or raise DamagedHistoryError."""
+        state = self._state_file.read_state()
+        return state.record, state.published
+
     def read_published_record(self) -> CommitRecord | None:
         try:
             return self._state_file.read_state().published

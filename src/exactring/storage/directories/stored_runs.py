@@ -158,6 +158,12 @@ def _describe_run(path: Path, deleted: dict[str, DeletedRun]) -> StoredRun | Non
     )
 
 
+def is_past_deletion(record: CommitRecord, deleted: DeletedRun) -> bool:
+    """Return whether record has a later step or job revision than the bundle of the deleted run."""
+    is_edited = deleted.job_hash in record.job_hashes and deleted.job_hash != record.job_hashes[-1]
+    return is_edited or record.step > deleted.step
+
+
 def _is_run_continued(path: Path, deleted: dict[str, DeletedRun]) -> bool:
     """Return whether path's run had a leader since its deletion. A handover records no epoch."""
     entry = read_run_entry(path)
@@ -166,7 +172,7 @@ def _is_run_continued(path: Path, deleted: dict[str, DeletedRun]) -> bool:
     with suppress(DamagedHistoryError):
         if record := HistoryReader(path).read_stored_record():
             last = deleted.get(record.public_run_id)
-            return last is None or record.step > last.step
+            return last is None or is_past_deletion(record, last)
     return False
 
 

@@ -16,26 +16,49 @@ from exactring.storage.directories.stored_runs import is_run_exported
 from exactring.system.files import list_directory
 
 
-def map_run_directories(directory: Path) -> dict[Path, RunKey]:
-    """Return the current run first. A failed read raises OSError."""
+def map_run_directories(directory: Path, run_id: str | None = None) -> dict[Path, RunKey]:
+    """Return the current run first. A failed read raises OSError, if it may be of run_id."""
     runs = {}
     for path in (directory, *list_run_directories(directory)):
-        store = Replica(path)
         try:
-            record, settings_hash = store.read_stored_record(), store.read_settings_hash()
+            if run := _read_run_key(path, is_current=path == directory):
+                runs[path] = run
         except DamagedHistoryError:
             continue
-        if record:
-            runs[path] = RunKey(record.settings_hash, record.run_id, path == directory)
-        elif settings_hash:
-            runs[path] = RunKey(settings_hash, _read_run_id(path, settings_hash), path == directory)
+        except OSError:
+            if run_id is None or path == directory or _get_named_id(path) in (run_id, "unknown"):
+                raise
     return runs
 
 
-def map_damaged_runs(directory: Path, intact_paths: Container[Path]) -> dict[Path, RunKey]:
-    """Return the runs that have chunks, but no history. An inactive run's name has its id."""
+def _read_run_key(path: Path, is_current: bool) -> RunKey | None:
+    store = Replica(path)
+    if record := store.read_records()[0]:
+        return RunKey(record.settings_hash, record.run_id, is_current)
+    if settings_hash := store.read_settings_hash():
+        return RunKey(settings_hash, _read_run_id(path, settings_hash), is_current)
+    return None
+
+
+def _get_named_id(path: Path) -> str:
+    return path.name.partition("-")[0]
+
+
+def find_damaged_directory(directory: Path, run_id: str | None) -> Path | None:
+    """Return an inactive directory of run_id that has chunks, but no history."""
+    damaged = map_damaged_runs(directory, map_run_directories(directory, run_id), run_id)
+    return next((path for path, run in damaged.items() if not run.is_current), None)
+
+
+def map_damaged_runs(
+    directory: Path, intact_paths: Container[Path], run_id: str | None = None
+) -> dict[Path, RunKey]:
+    """Return the runs that have chunks, but no history. An inactive run's name has its id.
+
+    run_id selects one run.
+    """
     runs = {
-        path: RunKey(None, path.name.partition("-")[0], is_current=False)
+        path: RunKey(None, _get_named_id(path), is_current=False)
         for path in list_run_directories(directory)
     }
     runs[directory] = RunKey(None, _read_run_id(directory, None), is_current=True)
@@ -43,6 +66,7 @@ def map_damaged_runs(directory: Path, intact_paths: Container[Path]) -> dict[Pat
         path: run
         for path, run in runs.items()
         if path not in intact_paths
+        and run_id in (None, run.run_id)
         and _has_lost_history(path)
         and any(copies != [] for copies in Replica(path).checkpoints.list_held_chunks().values())
     }
@@ -55,7 +79,8 @@ def _read_run_id(path: Path, settings_hash: str | None) -> str | None:
 
 def _has_lost_history(path: Path) -> bool:
     try:
-        Replica(path).read_disk_id()
+        if _read_run_key(path, is_current=False):
+            raise OSError(f"the history in {path} has changed since the runs were listed")
     except DamagedHistoryError:
         return True
     return any(list_directory(path, f"history.{reason}-*") for reason in ("damaged", "retired"))
@@ -87,7 +112,7 @@ def find_run_directory(directory: Path, run: RunKey, expects_leader: bool) -> Pa
     The next job may have equal settings, so a run with an id matches no other inactive one.
     Without an id, the other machine has no record, and so offers only chunks.
     """
-    runs = map_run_directories(directory)
+    runs = map_run_directories(directory, run.run_id)
     for path, key in runs.items():
         has_same_id = run.run_id is not None and key.run_id == run.run_id
         if has_same_id and run.settings_hash in (None, key.settings_hash):
@@ -139,7 +164,7 @@ def _has_manifest(store: Replica, step: int, manifest_hash: str) -> bool:
 def summarize_run(path: Path) -> RunListing:
     """Return the listing without its chunks."""
     store = Replica(path)
-    stored, published = store.read_stored_record(), store.read_published_record()
+    stored, published = store.read_records()
     listing = RunListing(
         stored_order=stored.order if stored else (0, 0),
         disk_id=store.read_disk_id(),

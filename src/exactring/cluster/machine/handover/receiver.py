@@ -10,6 +10,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from exactring.cluster.machine.handover.held_runs import (
+    find_damaged_directory,
     find_run_directory,
     has_disk_id,
     list_intact_files,
@@ -40,7 +41,6 @@ from exactring.storage.commit_record import History, continues_record, list_revi
 from exactring.storage.directories.blobs import is_media_error
 from exactring.storage.directories.history_reader import HistoryDelta
 from exactring.storage.directories.machine_record import (
-    RunEntry,
     RunSummary,
     read_machine_record,
     update_run_entry,
@@ -83,7 +83,11 @@ class CopyReceiver:
                 return
             request = _mark_runs_inactive(request)
         if isinstance(request, ListingRequest):
-            send_value(connection, self._build_listing(request))
+            try:
+                listing = self._build_listing(request)
+            except OSError:  # the sender then waits for it, unlike for a machine that has exited
+                listing = PeerListing(self.is_leaving, 0, [], self._disk_id, has_failed=True)
+            send_value(connection, listing)
         elif isinstance(request, ChunkOffer):
             if not self.is_leaving:
                 self._receive_chunks(connection, request)
@@ -109,28 +113,32 @@ class CopyReceiver:
     def _list_run(self, run: RunKey) -> RunListing:
         if (path := self._find_run(run)) is None:
             deleted = read_machine_record(self._directory).deleted_runs.get(run.run_id or "")
-            return RunListing(deleted_step=deleted.step if deleted else None)
-        states = Replica(path).checkpoints.list_states()
-        chunks = {step: set(keys) for step, keys in states.items()}
-        return replace(summarize_run(path), chunks=chunks, is_current=path == self._directory)
+            return RunListing(deletion=deleted)
+        store = Replica(path)
+        chunks = {step: set(keys) for step, keys in store.checkpoints.list_states().items()}
+        is_bound = bool(store.read_stored_record() or store.read_settings_hash())
+        is_current = path == self._directory and is_bound
+        return replace(summarize_run(path), chunks=chunks, is_current=is_current)
 
     def _open_run(self, run: RunKey) -> Path:
         """Return run's directory. A new one is an inactive run, and has run's id from the start."""
         with self._history_lock:
             if path := self._find_run(run):
                 return path
-            path = (
-                self._directory / RUNS_DIRECTORY / format_run_name(run.run_id, secrets.token_hex(4))
-            )
+            # A later switch might otherwise choose the damaged directory instead of the new one.
+            damaged = find_damaged_directory(self._directory, run.run_id) if run.run_id else None
+            name = format_run_name(run.run_id, secrets.token_hex(4))
+            path = damaged or self._directory / RUNS_DIRECTORY / name
             store = Replica(path)
             try:
                 store.open_for_writing()
                 if run.run_id and run.settings_hash:
                     summary = RunSummary(run.settings_hash, run.run_id)
-                    update_run_entry(path, lambda _: RunEntry(summary))
+                    update_run_entry(path, lambda entry: replace(entry, summary=summary))
                 store.store_promise(1, "", run.settings_hash)
             except OSError:
-                shutil.rmtree(path, ignore_errors=True)
+                if not damaged:
+                    shutil.rmtree(path, ignore_errors=True)
                 raise
             return path
 

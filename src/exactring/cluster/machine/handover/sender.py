@@ -47,6 +47,7 @@ from exactring.cluster.replica import Replica
 from exactring.storage.commit_record import History, MachineId
 from exactring.storage.directories.blobs import DamagedHistoryError
 from exactring.storage.directories.history import HistoryStore
+from exactring.storage.directories.stored_runs import is_past_deletion
 from exactring.transport.endpoint import TlsContexts
 
 MAX_OFFER_BYTES = 8 << 20
@@ -123,6 +124,7 @@ class CopySender:
             clients = [PeerClient(peer, self._tls, timeout_s) for peer in peers]
             replies = dict(zip(clients, executor.map(self._read_listing, clients), strict=True))
             listings = {c: reply for c, reply in replies.items() if isinstance(reply, PeerListing)}
+            failed = [listings.pop(c) for c in list(listings) if listings[c].has_failed]
             self._has_silent_peer = len(listings) < len(clients)
             # A machine that was renamed may be among peers twice.
             distinct = {listing.disk_id: client for client, listing in listings.items()}
@@ -131,6 +133,7 @@ class CopySender:
             staying = self._exclude_moved(staying, listings)
             result.staying_count = len(self._exclude_retired(self._directory, staying))
             self._can_complete = result.staying_count >= REQUIRED_COPY_COUNT
+            result.staying_count += sum(not listing.is_leaving for listing in failed)
             for path in self._runs:
                 try:
                     is_deleted = _is_deleted_run(path, self._runs[path], receivers)
@@ -339,6 +342,8 @@ class CopySender:
             return True
         own = summarize_run(path)
         has_record = listing.retention if own.retention else listing.stored_order != (0, 0)
+        if listing.is_exported and listing.published_order < own.published_order:
+            has_record = False  # it would delete the run, which was resumed since that export
         kinds = self._list_history_kinds(path, own)
         return bool(has_record or not kinds) or self._offer_history(path, receiver, kinds[0])
 
@@ -407,16 +412,18 @@ class InactiveRunSender(CopySender):
 def _is_deleted_run(path: Path, run: RunKey, receivers: list[Receiver]) -> bool:
     """Return whether path is an inactive copy of a run that was exported, and not resumed since."""
     listings = [receiver.runs[path] for receiver in receivers]
-    deleted_steps = [item.deleted_step for item in listings if item.deleted_step is not None]
-    if run.is_current or not deleted_steps:
+    deleted = max((item.deletion for item in listings if item.deletion), default=None)
+    if run.is_current or deleted is None:
         return False
     store = HistoryStore(path)
     record = store.read_stored_record()
     if record and record.public_run_id != record.run_id:  # its steps may be of another job revision
         return False
-    steps = [record.step if record else 0, *store.checkpoints.list_held_chunks()]
+    if record and is_past_deletion(record, deleted):
+        return False
+    steps = [0, *store.checkpoints.list_held_chunks()]
     steps += (step for item in listings for step in item.chunks)
-    return max(steps) <= max(deleted_steps)
+    return max(steps) <= deleted.step
 
 
 def _list_retained_chunks(path: Path, newest: RunListing) -> dict[int, dict[ChunkKey, int] | None]:
