@@ -20,6 +20,7 @@ from exactring.cluster.control.commit.reads import ReadConfirmer
 from exactring.cluster.control.commit.revisions import add_converted_hashes, choose_revision
 from exactring.cluster.control.context import Context
 from exactring.cluster.control.copies.external_checkpoints import ExternalCheckpoints
+from exactring.cluster.control.copies.inactive_runs import InactiveRunRepair
 from exactring.cluster.control.copies.repair import Repair
 from exactring.cluster.control.events import Action, Event, Term
 from exactring.cluster.control.health.findings import Finding
@@ -68,6 +69,7 @@ class Leader:
         self._reads = ReadConfirmer(context, self._roster)
         self._absent_voters = AbsentVoters(self._state)
         self._repair = Repair(context, self._roster)
+        self._inactive_runs = InactiveRunRepair(self._state)
         self._handover = Handover(self._state)
         self._history_copies = HistoryCopies(context, self._roster)
         self._blob_loader = BlobLoader(context, self._roster)
@@ -303,6 +305,8 @@ class Leader:
                 self._handover.receive_notice(worker)
             case protocol.CopiesConfirmed():
                 self._handover.receive_confirmation(machine, message)
+            case protocol.CopiesRestored():
+                self._inactive_runs.receive_reply(worker, message)
             case protocol.ListingChanged():
                 machine.is_stale = True
             case protocol.ChunksCopied():
@@ -381,6 +385,7 @@ class Leader:
                 if not self._handover.keeps_absent_voters:
                     state.publisher.replace_absent_members()
         self._handover.advance_handover()
+        self._inactive_runs.advance_repair()
         if state.publisher or context.failure is None:
             self._discovery.request_promises()
         context.is_pass_due = False
