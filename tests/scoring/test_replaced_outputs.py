@@ -46,3 +46,32 @@ def test_table_of_the_user_is_kept(directory, tmp_path, suffix, names):
     with pytest.raises(InputError, match="this command did not write it"):
         write_predictions(directory, path)
     assert path.read_bytes() == content
+
+
+@pytest.mark.parametrize("first_cell", [1, "L1"])
+@pytest.mark.parametrize("last_cell", ["2024-01-31", 20240131])
+def test_csv_file_that_ends_with_another_prediction_is_kept(
+    directory, tmp_path, first_cell, last_cell
+):
+    table = pa.table({"id": [first_cell], "decision": ["denied"], "prediction_date": [last_cell]})
+    pyarrow.csv.write_csv(table, path := tmp_path / "decisions.csv")
+    with pytest.raises(InputError, match="this command did not write it"):
+        write_predictions(directory, path)
+
+
+@pytest.mark.parametrize("column_index", [0, 1])
+def test_output_with_an_added_column_is_kept(directory, tmp_path, column_index):
+    write_predictions(directory, path := tmp_path / "scores.parquet")
+    table = pq.read_table(path)
+    pq.write_table(table.add_column(column_index, "decision", [["denied"] * len(table)]), path)
+    with pytest.raises(InputError, match="this command did not write it"):
+        write_predictions(directory, path)
+
+
+def test_own_csv_output_with_line_breaks_in_its_keys_is_replaced(directory, tmp_path):
+    rows = pa.table(build_loans(150, 1)).append_column('loan\n"id"', [["a\nb", None, "1"] * 50])
+    pq.write_table(rows, inputs := tmp_path / "loans.parquet")
+    for _ in range(2):
+        api.write_predictions(
+            directory / "run", inputs, tmp_path / "scores.csv", keys=['loan\n"id"'], reasons=1
+        )

@@ -31,17 +31,17 @@ from exactring.ingest.sources.stored_fields import find_stored_fields
 from exactring.ingest.sources.worker_paths import locate_sources
 from exactring.saved_state.outputs import check_output_file, report_write_errors
 from exactring.scoring import prediction_parts
+from exactring.scoring.earlier_outputs import (
+    COLUMN_COUNT_KEY,
+    OUTPUT_SIGNATURE,
+    check_earlier_output,
+)
 from exactring.scoring.graph import ScoringGraph, open_scoring_engine
 from exactring.scoring.loaded_model import ModelPackage, ScoredRows
 from exactring.system.files import create_directory
 
 _logger = logging.getLogger(__name__)
 
-# A CSV header that ends with the scores and reasons, or the key and value in a Parquet footer.
-_OUTPUT_SIGNATURE = (
-    rb'\A(".*",)?"(probability|prediction_([^"]|"")*)"(,"reason_([^"]|"")*")*\n'
-    rb"|\x0cweights_hash\x18\x40[0-9a-f]{64}"
-)
 _FORMULA_PATTERN = r"^[\s]*[=+\-@]"
 _NUMBER_PATTERN = r"^[+-]?[0-9][0-9.,]*$"
 
@@ -74,7 +74,9 @@ class _OutputFormat(NamedTuple):
             names = _escape_formulas(pa.array([field.name for field in fields])).to_pylist()
             fields = list(map(pa.Field.with_name, fields, names))
         hashes = {"weights_hash": model.weights_hash, "package_hash": model.package_hash}
-        return pa.schema(fields, {"step": str(model.step), **hashes})
+        return pa.schema(
+            fields, {"step": str(model.step), **hashes, COLUMN_COUNT_KEY: str(len(fields))}
+        )
 
     def open_writer(self, file: BinaryIO, has_header: bool = True) -> Any:
         if not self.is_csv:
@@ -133,8 +135,9 @@ def write_predictions(
     is_csv = output_path.suffix.lower() == ".csv"
     is_replaceable = None if is_csv else prediction_parts.has_only_parts
     check_output_file(
-        output_path, (".parquet", ".csv"), _OUTPUT_SIGNATURE, input_paths, is_replaceable
+        output_path, (".parquet", ".csv"), OUTPUT_SIGNATURE, input_paths, is_replaceable
     )
+    check_earlier_output(output_path)
     names = [*key_names, *model.describe_output(reason_count).names]
     if len(set(map(normalize_name, names))) < len(names):
         raise InputError(f"--key would give the output a column twice: {names}")

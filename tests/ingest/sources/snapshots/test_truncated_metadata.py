@@ -266,3 +266,16 @@ def test_empty_checkpoint_does_not_hide_an_empty_commit(root):
         path.write_bytes(b"")
     with pytest.raises(InputError, match=r"1\.json has 0 bytes"):
         read_rows(root)
+
+
+def test_manifest_that_is_filled_with_zeros_from_a_block_on_is_refused(root):
+    properties = {"write.avro.compression-codec": "null"}
+    table = create_iceberg_table(root, build_loans(0, 50).schema, properties=properties)
+    table.append(build_loans(0, 50))
+    metadata_path = parse_uri(table.metadata_location)
+    metadata_path.write_text(metadata_path.read_text().replace("total-data-files", "other"))
+    path = parse_uri(table.current_snapshot().manifests(table.io)[0].manifest_path)
+    content = path.read_bytes()
+    path.write_bytes(content[: content.index(content[-16:]) + 16].ljust(len(content), b"\0"))
+    with pytest.raises(InputError, match="cannot read the Iceberg table"):
+        read_rows(root)

@@ -36,6 +36,7 @@ class _PathInputFile(InputFile):
     def __init__(self, path: Path) -> None:
         super().__init__(str(path))
         self._path = path
+        self._content: bytes | None = None
 
     def __len__(self) -> int:
         return self._path.stat().st_size
@@ -44,7 +45,8 @@ class _PathInputFile(InputFile):
         return is_regular_file(self._path)
 
     def open(self, seekable: bool = True) -> io.BytesIO:
-        return io.BytesIO(self._path.read_bytes())
+        self._content = self._content or self._path.read_bytes()
+        return io.BytesIO(self._content)
 
 
 class _PathFileIO(FileIO):

@@ -72,6 +72,7 @@ def _read_entries(snapshot: Snapshot, file_io: FileIO) -> list[manifest.Manifest
 
 def _read_manifest(item: manifest.ManifestFile, file_io: FileIO) -> list[manifest.ManifestEntry]:
     file = file_io.new_input(item.manifest_path)
+    content = file.open().read()
     with AvroFile[manifest.ManifestEntry](
         file,
         manifest.MANIFEST_ENTRY_SCHEMAS[3],
@@ -83,13 +84,18 @@ def _read_manifest(item: manifest.ManifestFile, file_io: FileIO) -> list[manifes
         },
     ) as reader:
         entries = [x for x in reader if x.status != manifest.ManifestEntryStatus.DELETED]
-    count = None
-    if item.added_files_count is not None and item.existing_files_count is not None:
-        count = item.added_files_count + item.existing_files_count
-    # A tool that rewrites the paths in a manifest may leave its earlier manifest_length.
-    if count != len(entries) and len(file) != item.manifest_length:
+        if not content.endswith(reader.header.sync):
+            raise ValueError(f"its manifest {file.location} ends inside a block, {_ADVICE}")
+    counts = item.added_files_count, item.existing_files_count
+    if None not in counts and len(entries) < (count := sum(filter(None, counts))):
         raise ValueError(
-            f"its manifest {file.location} has {len(file)} bytes, but a manifest_length of "
+            f"its manifest {file.location} has {len(entries)} files, but {count} in the manifest "
+            f"list, {_ADVICE}"
+        )
+    # With the counts, a tool that rewrites the paths may have left an earlier manifest_length.
+    if None in counts and len(content) != item.manifest_length:
+        raise ValueError(
+            f"its manifest {file.location} has {len(content)} bytes, but a manifest_length of "
             f"{item.manifest_length}, {_ADVICE}"
         )
     for entry in entries:
