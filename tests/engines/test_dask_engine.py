@@ -157,7 +157,7 @@ def test_late_task_gets_a_copy_before_any_timeout(tmp_path, monkeypatch):
 def test_few_tasks_go_to_distinct_fast_hosts():
     processing = {f"tcp://10.0.0.{host}:{port}": () for host in range(6) for port in range(4)}
     states = {address: (1, address != "tcp://10.0.0.5:0", False, []) for address in processing}
-    client = Mock(run_on_scheduler=lambda *_: states)
+    client = Mock(sync=lambda *_, **__: states)
     client.map.side_effect = lambda _, calls, **options: [Mock() for _ in calls]
     counts = Counter({f"10.0.0.{host}": host for host in range(6)})
     dask_stage.Stage(client, Mock(), "fit", [b""] * 4, len(processing), counts).start_tasks()

@@ -171,9 +171,9 @@ def test_command_continues_on_another_engine_after_its_first_pass(inputs, tmp_pa
     monkeypatch.setattr(task_runner, "MAX_READ_FILE_COUNT", 2)
     monkeypatch.setattr(task_runner, "is_checkpoint_due", lambda *_: True)
     expected = api.prepare(inputs, tmp_path / "expected", label=OPTIONS)
-    with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt):
+    with monkeypatch.context() as patch, LocalEngine(2) as engine, pytest.raises(KeyboardInterrupt):
         patch.setattr("exactring.ingest.prepare.write_lineage", interrupt_command)
-        api.prepare(inputs, tmp_path / "dataset", label=OPTIONS)
+        prepare_dataset(inputs, tmp_path / "dataset", OPTIONS, Dialect(), engine)
     with ThreadCluster(2) as engine:
         actual = prepare_dataset(inputs, tmp_path / "dataset", OPTIONS, Dialect(), engine)
     assert actual.dataset_hash == expected.dataset_hash

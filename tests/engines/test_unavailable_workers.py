@@ -72,3 +72,13 @@ def test_worker_that_was_upgraded_after_its_start_is_refused(tmp_path, is_first_
             patch.setattr(dask_engine, "BROADCAST_TIMEOUT_S", 120)
             with pytest.raises(InputError, match="restart the workers"):
                 open_engine(cluster.address, None).close()
+
+
+def test_paused_scheduler_ends_the_command(tmp_path, monkeypatch):
+    with DaskCluster(tmp_path, 1) as cluster:
+        with open_engine(cluster.address, None) as engine:
+            monkeypatch.setattr(dask_stage, "SCHEDULER_TIMEOUT_S", 0.5, raising=False)
+            cluster.scheduler.send_signal(signal.SIGSTOP)
+            with pytest.raises(ClusterError, match="lost the connection"):
+                list(engine.map_tasks(abs, [(1,)]))
+        cluster.scheduler.send_signal(signal.SIGCONT)

@@ -128,3 +128,46 @@ def test_exclusive_upload_keeps_its_condition_after_a_conflict(server):
     ):
         file.write(b"own")
     assert path.read_bytes() == b"other"
+
+
+def write_without_manifest(server, output, number):
+    """Leave what an interrupted command leaves."""
+    inject_fault = server.inject_fault
+    server.inject_fault = lambda request: (
+        (403, "AccessDenied") if request.kind == "PUT" and "manifest" in request.key else None
+    )
+    with pytest.raises(ExactringError):
+        write_dataset(output, number)
+    server.inject_fault = inject_fault
+
+
+@pytest.mark.parametrize(("kind", "name"), [("PUT", "records.bin"), ("DELETE", "vocabulary-2.txt")])
+def test_delayed_request_spares_a_leftover_with_the_bytes_of_the_winner(server, kind, name):
+    write_without_manifest(server, output := parse_path(f"s3://{BUCKET}/three-{kind}"), 2)
+    results = run_interleaved(
+        server,
+        lambda request: request.kind == kind and request.key.endswith(name),
+        lambda: write_dataset(output, 1),
+        lambda: write_dataset(output, 2),
+    )
+    assert results == [read_objects(output)]
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="an ETag names content, so a fourth command can restore the one that a request names",
+)
+def test_delayed_upload_spares_the_winner_after_two_interrupted_commands(server):
+    def write_after_interruption():
+        write_without_manifest(server, output, 3)
+        return write_dataset(output, 2)
+
+    write_without_manifest(server, output := parse_path(f"s3://{BUCKET}/four"), 2)
+    results = run_interleaved(
+        server,
+        lambda request: request.kind == "PUT" and request.key.endswith("records.bin"),
+        lambda: write_dataset(output, 1),
+        write_after_interruption,
+    )
+    assert results == [read_objects(output)]

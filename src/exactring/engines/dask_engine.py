@@ -16,7 +16,7 @@ from typing import Any
 from distributed import Client
 
 from exactring.engines import dask_worker
-from exactring.engines.dask_stage import POLL_INTERVAL_S, Stage, read_worker_states
+from exactring.engines.dask_stage import POLL_INTERVAL_S, Stage, call_scheduler, read_worker_states
 from exactring.engines.dask_worker import METADATA_KEY, Call, SharedArguments
 from exactring.engines.engine import (
     ClusterError,
@@ -45,7 +45,7 @@ class DaskEngine(Engine):
 
     def __init__(self, address: str) -> None:
         self._address, self._copies = address, dict[str, Path]()
-        self._finished_counts = Counter[str]()
+        self._finished_counts, self._is_scheduler_silent = Counter[str](), False
         self._exchange_directory: Path | None = None
         self._secrets: dict[Path, bytes] = {}
         self._run_checked = build_checked_call(dask_worker.__name__)
@@ -69,7 +69,7 @@ class DaskEngine(Engine):
 
     def close(self) -> None:
         with suppress(ExactringError), self._translate_errors():
-            self._client.set_metadata([METADATA_KEY, self._id], None)
+            call_scheduler(self._client, self._client.set_metadata, [METADATA_KEY, self._id], None)
             self._broadcast("delete_cache", self._id)
         self._client.close()
 
@@ -128,7 +128,7 @@ class DaskEngine(Engine):
         )
         try:
             with self._translate_errors():
-                self._client.set_metadata(keys, content)
+                call_scheduler(self._client, self._client.set_metadata, keys, content)
                 stage.start_tasks()
             for index in range(len(items)):
                 with self._translate_errors():
@@ -144,7 +144,7 @@ class DaskEngine(Engine):
             add_task_times(name, start_s, stage.durations_s, stage.submission_count)
             with suppress(ClusterError), self._translate_errors():
                 stage.cancel_tasks()
-                self._client.set_metadata(keys, None)
+                call_scheduler(self._client, self._client.set_metadata, keys, None)
 
     def _pack_shared(self, function: Callable[..., Any], arguments: dict[int, Any]) -> bytes:
         call = dask_worker.pack_value((function, arguments))
@@ -178,7 +178,11 @@ class DaskEngine(Engine):
                 del metadata[client_id]
             return list(dask_scheduler.clients)
 
-        return list(self._client.run_on_scheduler(delete_metadata, METADATA_KEY))
+        return list(
+            call_scheduler(
+                self._client, self._client.run_on_scheduler, delete_metadata, METADATA_KEY
+            )
+        )
 
     def _broadcast(self, function_name: str, argument: object) -> dict[str, Any]:
         """Call a function of dask_worker on each worker that answers, and return the results."""
@@ -201,11 +205,12 @@ class DaskEngine(Engine):
     @contextmanager
     def _translate_errors(self) -> Iterator[None]:
         message = f"lost the connection to --scheduler {self._address}"
-        if self._client.status != "running":
+        if self._client.status != "running" or self._is_scheduler_silent:
             raise ClusterError(message)
         try:
             yield
         except (OSError, CancelledError) as error:
+            self._is_scheduler_silent = isinstance(error, TimeoutError)
             raise ClusterError(f"{message}: {error!r}") from error
         except Exception as error:
             if self._client.status == "running":

@@ -26,6 +26,7 @@ MIN_STRAGGLER_TIMEOUT_S, STRAGGLER_FACTOR = 10.0, 3
 # soon as they are late.
 MIN_BACKUP_WORKER_COUNT, _BACKUP_DIVISOR, _MIN_BACKUP_DELAY_S = 16, 4, 1.0
 POLL_INTERVAL_S = 0.25
+SCHEDULER_TIMEOUT_S = 120.0
 _MAX_COPY_COUNT = 4  # of one task, on workers that are not silent
 
 
@@ -34,6 +35,11 @@ class WorkerState(NamedTuple):
     is_idle: bool
     is_silent: bool
     lost_keys: list[Any]  # of a silent or paused one: the tasks that it has, running or finished
+
+
+def call_scheduler(client: Any, method: Callable[..., Any], *arguments: object) -> Any:
+    """Call a method of client. Raises TimeoutError if the scheduler is paused or cut off."""
+    return client.sync(lambda: method(*arguments), callback_timeout=SCHEDULER_TIMEOUT_S)
 
 
 def read_worker_states(client: Any) -> dict[str, WorkerState]:
@@ -55,7 +61,9 @@ def read_worker_states(client: Any) -> dict[str, WorkerState]:
             states[address] = 0 if is_paused else worker.nthreads, is_idle, is_silent, keys
         return states
 
-    states = client.run_on_scheduler(describe_workers, MIN_STRAGGLER_TIMEOUT_S)
+    states = call_scheduler(
+        client, client.run_on_scheduler, describe_workers, MIN_STRAGGLER_TIMEOUT_S
+    )
     return {address: WorkerState(*fields) for address, fields in states.items()}
 
 
@@ -139,7 +147,8 @@ class Stage:
 
     def cancel_tasks(self) -> None:
         if self._futures:
-            self._client.cancel([future for items in self._futures.values() for future in items])
+            futures = [future for items in self._futures.values() for future in items]
+            call_scheduler(self._client, self._client.cancel, futures)
 
     def _choose_idle_workers(self, states: Mapping[str, WorkerState], count: int) -> list[str]:
         """Return up to count: in turns from the faster half of the hosts, then from the others."""

@@ -3,7 +3,8 @@
 Each object names its writer in its metadata. The writer of the first object owns the prefix, and a
 later command takes it over, so that a killed one blocks nobody. Every upload reads the object's
 ETag, then confirms the ownership, and is conditional on that ETag. So a delayed upload of a former
-owner replaces nothing (journal/bugs/new-two-writers-of-one-prefix.md).
+owner replaces nothing (journal/bugs/new-two-writers-of-one-prefix.md). A leftover that already has
+the new bytes gets another ETag, since a former owner's request may name its present one.
 """
 
 import contextlib
@@ -18,6 +19,7 @@ from exactring.object_store import operations
 from exactring.object_store.client import (
     MAX_ATTEMPT_COUNT,
     PreconditionError,
+    RequestRefusedError,
     StoreUnavailableError,
     UnsupportedRequestError,
 )
@@ -80,6 +82,7 @@ class DirectoryUpload:
         self._source, self._target, self._pattern = source, target, leftover_pattern
         self._first_name, self._last_name, self._writer = first_name, last_name, uuid.uuid4().hex
         self._checksums_name, self._is_claimed = checksums_name, False
+        self._has_leftovers = False  # whether target was incomplete at the claim
         self._streams: dict[str, StreamedUpload] = {}
 
     def start_stream(self, name: str) -> StreamedUpload:
@@ -140,7 +143,7 @@ class DirectoryUpload:
                 raise FileExistsError("the object exists")
 
         with contextlib.suppress(FileExistsError):
-            _upload_conditionally(path, source, self._writer, check_state)
+            _upload_conditionally(path, source, self._writer, check_state, self._has_leftovers)
 
     def upload_content(self, name: str, content: bytes) -> None:
         """Replace one object, after claim_target."""
@@ -170,8 +173,10 @@ class DirectoryUpload:
 
     def delete_objects(self, names: Set[str]) -> None:
         for name in sorted(names):
+            version = operations.read_version((self._target / name).object_name)
             self._check_ownership()
-            (self._target / name).unlink()
+            if version:
+                _delete_conditionally(version)
 
     def _check_stored_objects(self, names: Set[str]) -> None:
         """A former owner deletes the objects that it does not need."""
@@ -194,6 +199,7 @@ class DirectoryUpload:
             self._upload_content(path, previous_content, previous_writer)
             raise self._build_conflict_error()
         self._is_claimed = True
+        self._has_leftovers = bool(previous_writer) and self._read_writer(self._last_name) is None
 
     def _has_other_result(self) -> bool:
         path, own_path = self._target / self._last_name, self._source / self._last_name
@@ -201,7 +207,9 @@ class DirectoryUpload:
 
     def _upload_file(self, name: str, check_state: Callable[[], None]) -> None:
         source = self._streams.get(name, self._source / name)
-        _upload_conditionally(self._target / name, source, self._writer, check_state)
+        _upload_conditionally(
+            self._target / name, source, self._writer, check_state, self._has_leftovers
+        )
         self._streams.pop(name, None)
 
     def _read_writer(self, name: str) -> str | None:
@@ -218,7 +226,11 @@ class DirectoryUpload:
 
 
 def _upload_conditionally(
-    path: S3Path, source: Path | StreamedUpload, writer: str, check_state: Callable[[], None]
+    path: S3Path,
+    source: Path | StreamedUpload,
+    writer: str,
+    check_state: Callable[[], None],
+    changes_etag: bool = False,
 ) -> None:
     """Replace only a version of path that existed before check_state returned, and check it.
 
@@ -234,7 +246,13 @@ def _upload_conditionally(
             if isinstance(source, StreamedUpload):
                 source.complete_upload(conditions if is_conditional else None)
             else:
-                operations.upload_file(name, source, writer, conditions if is_conditional else None)
+                is_leftover = changes_etag and version is not None and version.writer != writer
+                is_equal = (
+                    is_leftover and version and version.etag == operations.compute_etag(source)
+                )
+                operations.upload_file(
+                    name, source, writer, conditions if is_conditional else None, bool(is_equal)
+                )
             version = operations.read_version(name)
         except (PreconditionError, UnsupportedRequestError):
             if not is_conditional:
@@ -250,6 +268,17 @@ def _upload_conditionally(
         elif version is not None and _has_content(version, source):
             return
     raise StoreUnavailableError(f"{path} differs from its source after {MAX_ATTEMPT_COUNT} uploads")
+
+
+def _delete_conditionally(version: operations.ObjectVersion) -> None:
+    """Delete version, but no later one, if the store can evaluate the condition."""
+    try:
+        operations.delete_object(
+            version.name, {"IfMatch": f'"{version.etag}"'} if version.etag else None
+        )
+    except (PreconditionError, RequestRefusedError, UnsupportedRequestError):  # or it is gone
+        if operations.read_version(version.name) == version:
+            operations.delete_object(version.name)
 
 
 def _has_content(version: operations.ObjectVersion, source: Path) -> bool:

@@ -230,17 +230,22 @@ class _ConditionalClient:
 
 
 def upload_file(
-    name: ObjectName, source: Path, writer: str = "", conditions: dict[str, str] | None = None
+    name: ObjectName,
+    source: Path,
+    writer: str = "",
+    conditions: dict[str, str] | None = None,
+    has_other_etag: bool = False,
 ) -> None:
     """Replace the object by the local file source. A failed multipart upload is aborted.
 
-    writer is stored as metadata. conditions has IfMatch or IfNoneMatch.
+    writer is stored as metadata. conditions has IfMatch or IfNoneMatch. has_other_etag uses other
+    parts, and so gives the same bytes another ETag than that of compute_etag.
     """
     from boto3.s3.transfer import TransferConfig, create_transfer_manager
 
     config = TransferConfig(
-        multipart_threshold=_PART_BYTES,
-        multipart_chunksize=_PART_BYTES,
+        multipart_threshold=1 if has_other_etag else _PART_BYTES,
+        multipart_chunksize=2 * _PART_BYTES if has_other_etag else _PART_BYTES,
         max_concurrency=_UPLOAD_THREAD_COUNT,
         preferred_transfer_client="classic",
         use_threads=threading.main_thread().is_alive(),  # afterwards boto3 can start none
@@ -277,9 +282,9 @@ def copy_object(source: ObjectName, target: ObjectName) -> None:
         client.copy_object(Bucket=target.bucket, Key=target.key, CopySource=origin)
 
 
-def delete_object(name: ObjectName) -> None:
+def delete_object(name: ObjectName, conditions: dict[str, str] | None = None) -> None:
     with open_client(str(name)) as client:
-        client.delete_object(Bucket=name.bucket, Key=name.key)
+        client.delete_object(Bucket=name.bucket, Key=name.key, **(conditions or {}))
 
 
 def _get_etag(response: dict[str, Any]) -> str:

@@ -10,6 +10,7 @@ from exactring.storage.checkpoints.store import CheckpointStore
 from exactring.storage.checksummed_json import decode_value
 from exactring.storage.commit_record import CheckpointId, History
 from exactring.system.decoding import DECODE_ERRORS
+from exactring.system.files import list_directory
 
 BEST_DIRECTORY = "best"
 _RECORD_NAME = "best.json"
@@ -28,9 +29,9 @@ def read_best_record(run_directory: Path, is_required: bool) -> BestRecord | Non
     try:
         return _decode_record(path)
     except (OSError, *DECODE_ERRORS) as error:
-        for copy_path in sorted(path.parent.glob(f"step-*/{_RECORD_NAME}"), reverse=True):
+        for directory in reversed(list_directory(path.parent, "step-*")):
             with suppress(OSError, *DECODE_ERRORS):
-                return _decode_record(copy_path)
+                return _decode_record(directory / _RECORD_NAME)
         if isinstance(error, FileNotFoundError) or not is_required:
             return None
         raise InputError(f"cannot read {path}: {error}") from error

@@ -27,7 +27,7 @@ from exactring.storage.directories.run_paths import (
     list_run_directories,
 )
 from exactring.system.decoding import DECODE_ERRORS
-from exactring.system.files import sync_directory
+from exactring.system.files import list_directory, sync_directory
 
 # The patterns of their content, by name. They matter only while their writers run.
 _OBSOLETE_FILES = {"generation": rb"(\S+ [0-9]{20}.*)?", "peers.lock": b"", "votes.lock": b""}
@@ -137,7 +137,7 @@ def _add_run_files(entry: RunEntry, path: Path, reader: _MarkerReader) -> RunEnt
 
 def _add_addresses(record: MachineRecord, directory: Path, reader: _MarkerReader) -> MachineRecord:
     ports = dict(record.worker_ports)
-    for path in sorted(directory.glob("worker-*.port")):
+    for path in list_directory(directory, "worker-*.port"):
         index = path.stem.removeprefix("worker-")
         if index.isdecimal() and (port := reader.read_value(path, int)) and 0 < port < 1 << 16:
             ports[int(index)] = port

@@ -7,7 +7,7 @@ That has no log compaction files, which deltalake prefers to the commits, and ma
 import json
 import re
 import shutil
-from collections import Counter
+from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -38,7 +38,7 @@ class DeltaLog:
             for match in map(LOG_FILE_NAME.fullmatch, self._paths)
             if match and (match[2] in ("json", "crc") or self._paths[match[0]].stat().st_size)
         ]
-        self._checkpoints = _list_checkpoints(self._matches)
+        self._checkpoints = _list_checkpoints(self._matches)  # the file names, by version
         self.commits = {int(x[1]): self._paths[x[0]] for x in self._matches if x[2] == "json"}
         if not (self.commits or self._checkpoints):
             raise ValueError(f"{root / LOG_NAME} has no commit file")
@@ -76,7 +76,7 @@ class DeltaLog:
         for missing in (x for x in range(start + 1, version + 1) if x not in self.commits):
             raise ValueError(f"its commit file {missing:020}.json has expired or is missing")
         commits = [self.commits[item].name for item in range(start + 1, version + 1)]
-        checkpoints = [x[0] for x in self._matches if int(x[1]) == start and "checkpoint" in x[2]]
+        checkpoints = self._checkpoints.get(start, [])
         summaries = [x[0] for x in self._matches if x[2] == "crc" and start <= int(x[1]) <= version]
         checksums = {*summaries[-1:], *(f".{name}.crc" for name in commits)} & self._paths.keys()
         (log_directory / "_sidecars").mkdir(parents=True)
@@ -89,10 +89,12 @@ class DeltaLog:
         )
 
 
-def _list_checkpoints(matches: Iterable[re.Match[str]]) -> set[int]:
-    """Return the versions of the checkpoints that have all their parts."""
-    counts = Counter((int(x[1]), int(x[3] or 1)) for x in matches if x[2].startswith("checkpoint"))
-    return {version for (version, part_count), count in counts.items() if count >= part_count}
+def _list_checkpoints(matches: Iterable[re.Match[str]]) -> dict[int, list[str]]:
+    """Return the checkpoints that have all their parts."""
+    groups = defaultdict[tuple[int, int], list[str]](list)
+    for match in (item for item in matches if item[2].startswith("checkpoint")):
+        groups[int(match[1]), int(match[3] or 1)].append(match[0])
+    return {version: names for (version, count), names in groups.items() if len(names) >= count}
 
 
 def _list_sidecars(checkpoint: Path) -> Iterator[str]:

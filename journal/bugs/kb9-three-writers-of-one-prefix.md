@@ -1,0 +1,13 @@
+# A delayed request of a loser damaged the output of three commands (narrowed)
+
+**Found by** the review of `new-two-writers-of-one-prefix.md`. An interrupted command had left an object with the winner's bytes. The loser's delayed upload or deletion then hit the complete output, which readers refuse.
+
+**Cause.** An ETag identifies content, so the winner's upload did not end the loser's condition. Deletions had no condition.
+
+**Fix.** In an incomplete output, a leftover that already has the new bytes is uploaded in other parts, which gives it another ETag. A deletion names the ETag that it has read.
+
+**Open.** A small object has only two ETags. So a second interrupted command that replaces the leftover lets the winner restore the ETag that the loser names. The same holds for a streamed file of a bundle, and for a store that ignores `If-Match` in a deletion. A full fix needs the writer in every file's name, which is a new format of datasets and bundles.
+
+**Test.** `test_delayed_request_spares_a_leftover_with_the_bytes_of_the_winner`; the open case is the test after it.
+
+**Cost.** One more request for each deleted leftover. Such an upload is read back.
