@@ -86,3 +86,10 @@ def test_result_names_the_first_step_whose_exclusions_are_unconfirmed(original, 
     result = run_command("verify", bundle, "--expect", summary.chain_hash, "--json")
     assert json.loads(result.stdout)["unconfirmed_from_step"] == 2
     assert "exclusions from step 2 on are NOT verified" in result.stderr
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it equals an honest bundle")
+def test_the_chain_hash_detects_the_removal_of_every_pending_exclusion(original, tmp_path):
+    forge_job(bundle := shutil.copytree(original.directory, tmp_path / "copy"), exclusions=())
+    with pytest.raises((InputError, MismatchError)):
+        verify_bundle(bundle, original.summary.chain_hash)

@@ -68,13 +68,25 @@ def test_an_unrecorded_exclusion_is_a_mismatch(tmp_path, kind, is_edited):
         rebuild_dataset(bundle, source, tmp_path / "rebuilt")
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="see Known issues")
-def test_an_unrecorded_exclusion_of_format_3_is_a_mismatch(tmp_path):
+@pytest.fixture
+def forged_format_3(tmp_path):
+    """The arguments of rebuild_dataset."""
     source = write_rows(tmp_path / "loans.csv", build_rows(0))
     bundle = build_bundle(tmp_path, source, keys=["id"], format_version=3, **HIDDEN_OPTIONS["rows"])
+    assert rebuild_dataset(bundle, source, tmp_path / "true").warnings == []
     edit_lineage(bundle, lambda lineage: lineage["dataset"]["options"].update(excluded_rows=[]))
+    return bundle, source, tmp_path / "rebuilt"
+
+
+def test_an_unrecorded_exclusion_of_format_3_is_named(forged_format_3):
+    [warning] = rebuild_dataset(*forged_format_3).warnings
+    assert "from record 9 on, that no recorded exclusion selects" in warning
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it is only a warning")
+def test_an_unrecorded_exclusion_of_format_3_is_a_mismatch(forged_format_3):
     with pytest.raises(MismatchError):
-        rebuild_dataset(bundle, source, tmp_path / "rebuilt")
+        rebuild_dataset(*forged_format_3)
 
 
 @pytest.mark.parametrize("seed", range(4))

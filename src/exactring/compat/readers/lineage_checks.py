@@ -1,6 +1,7 @@
 """The claims of a lineage that `rebuild` checks on the rows, since no dataset hash implies them."""
 
 from collections.abc import Collection
+from contextlib import suppress
 from dataclasses import replace
 from pathlib import Path
 
@@ -32,7 +33,9 @@ from exactring.ingest.options import PrepareOptions, normalize_name
 from exactring.ingest.rebuild.claims import build_retained_error, build_unerased_error
 from exactring.ingest.rebuild.pairing import Pairing
 from exactring.ingest.sources.chunk import Chunk, Mask
+from exactring.job.arrays import Int64Array
 from exactring.numerics.sampling.excluded_records import ExcludedRecords
+from exactring.numerics.sampling.ranges import convert_ranges_to_mask
 
 
 class LineageChecker:
@@ -48,12 +51,14 @@ class LineageChecker:
         skipped: ExcludedRecords,
         are_rows_deleted: bool,
         unattributed_columns: Collection[str],
-        point_range_columns: Collection[str] = (),
+        point_range_columns: Collection[str],
+        recorded_rows: Int64Array,
     ) -> None:
         """excluded has the records that `prepare` excluded, and skipped also those of the job.
 
         On unattributed_columns, any of exclusions may be the job's, not only its job_items. On
         point_range_columns, a stored value may have been applied as a range, without its variants.
+        recorded_rows has the merged ranges of --exclude-rows.
         """
         self._pairing, self._options = pairing, options
         self._excluded, self._skipped, self._are_rows_deleted = excluded, skipped, are_rows_deleted
@@ -85,6 +90,10 @@ class LineageChecker:
         self._job_matches: dict[str, dict[int, bytes]] = {name: {} for name in job_columns}
         self._point_range_columns = point_range_columns
         self.variant_records: dict[str, int] = {}  # by such a column, its first trained variant
+        self._recorded_rows = recorded_rows
+        self._original_names = {x.source.name for x in pairing if x.source and x.is_identical}
+        # Source names, each with an excluded record that no recorded exclusion selects.
+        self.unselected_records: set[tuple[str, int]] = set()
         self._editable_names: set[str] = set()  # of the sources that had an excluded record
         self._visited_names: set[str] = set()
         # By source name, the columns that differ in a way that saving the file may have caused.
@@ -130,6 +139,24 @@ class LineageChecker:
                 self._job_matches[column][start] = np.packbits(np.bincount(selected)).tobytes()
             else:
                 self._retained_records.add((start + int(selected[0]), column))
+
+    def check_excluded_rows(self, chunk: Chunk, is_excluded: Mask, rules: ValueRules) -> None:
+        if chunk.source_name not in self._original_names or self.unchecked_columns:
+            return
+        start, stop = chunk.first_index, chunk.first_index + chunk.row_count
+        rows = np.flatnonzero(
+            is_excluded & ~convert_ranges_to_mask(self._recorded_rows, start, stop)
+        )
+        for column in self._stored_columns:
+            is_selected = np.zeros(len(rows), np.bool_)
+            with suppress(InputError):  # the excluded rows may have invalid cells
+                if len(rows) > 0:
+                    is_selected = self._match_rows(
+                        chunk.take_rows(rows), column, rules, checks_cells=False
+                    )
+            rows = rows[~is_selected]
+        if len(rows) > 0:
+            self.unselected_records.add((chunk.source_name, start + int(rows[0])))
 
     def finish_checks(self, directory: Path) -> None:
         self.is_finished = True
@@ -215,10 +242,20 @@ class LineageChecker:
             self._retained_records.add((start + int(is_retained.argmax()), column))
 
     def _match_rows(
-        self, chunk: Chunk, column: str, rules: ValueRules, has_job_items: bool = True
+        self,
+        chunk: Chunk,
+        column: str,
+        rules: ValueRules,
+        has_job_items: bool = True,
+        checks_cells: bool = True,
     ) -> Mask:
         if (key := (column, has_job_items)) not in self._selectors:
             items = self._items if has_job_items else self._dataset_items
             items = [item for item in items if item.column == column]
             self._selectors[key] = RowSelector(self._options, rules, items)
-        return ~self._selectors[key].select_rows(replace(chunk, summaries={})).is_included
+        selector, chunk = self._selectors[key], replace(chunk, summaries={})
+        return (
+            ~selector.select_rows(chunk).is_included
+            if checks_cells
+            else selector.match_excluded(chunk, checks_cells=False)
+        )

@@ -36,6 +36,9 @@ class RowChecker(Protocol):
     def check_rows(self, rows: IncludedRows, rules: ValueRules) -> None:
         """Called in every pass, on any thread."""
 
+    def check_excluded_rows(self, chunk: Chunk, is_excluded: Mask, rules: ValueRules) -> None:
+        """Like check_rows, for a chunk that still has the rows of its excluded records."""
+
     def finish_checks(self, directory: Path) -> None:
         """directory has the manifest and the key files of the rebuilt dataset."""
 

@@ -20,6 +20,7 @@ from exactring.ingest.rebuild.claims import (
     count_rows,
     describe_substitute,
     describe_unchecked_column,
+    describe_unselected_records,
     keep_blank_rows,
     list_dialects,
 )
@@ -67,6 +68,7 @@ class FrozenVerifier:
             form == "absent",
             self._unattributed_columns,
             self._list_point_range_columns(),
+            decode_exclusion_options(claims.lineage).merge_rows(),
         )
         stored, exclusions = read_notation(claims.directory), self._remove_job_items()
         readings = stored.cell_readings or None, stored.exclusion_readings or None
@@ -88,6 +90,8 @@ class FrozenVerifier:
         """Return what a success does not prove."""
         checker, edited = self._checker, (item for item in self._pairing if not item.is_identical)
         warnings = [describe_substitute(item, self._describe_rows(item)) for item in edited]
+        first_records = dict(sorted(checker.unselected_records, reverse=True))
+        warnings += itertools.starmap(describe_unselected_records, sorted(first_records.items()))
         warnings += map(describe_unchecked_column, sorted(checker.unchecked_columns))
         warnings += [
             f"an exclusion on column {name!r} would select record {index} in `prepare`, but not as "

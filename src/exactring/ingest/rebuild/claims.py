@@ -132,6 +132,13 @@ def describe_unchecked_column(name: str) -> str:
     )
 
 
+def describe_unselected_records(source_name: str, first_index: int) -> str:
+    return (
+        f"the dataset excludes records of {source_name!r}, from record {first_index} on, that no "
+        "recorded exclusion selects. That is expected only if they were erased before it was made"
+    )
+
+
 def build_retained_error(column: str, index: int, is_skipped: bool) -> FalseLineageError:
     """is_skipped says whether the job excludes record index, which the dataset includes."""
     if is_skipped:

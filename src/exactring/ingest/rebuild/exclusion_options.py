@@ -4,7 +4,9 @@ import msgspec
 
 from exactring.datasets.stored_lineage import LINEAGE_NAME, DatasetLineage
 from exactring.errors import MismatchError
+from exactring.job.arrays import Int64Array
 from exactring.job.spec import Index
+from exactring.numerics.sampling.ranges import merge_ranges
 
 
 class RecordedFilter(msgspec.Struct, frozen=True):
@@ -17,6 +19,9 @@ class ExclusionOptions(msgspec.Struct, frozen=True):
 
     excluded_rows: list[tuple[Index, Index]] | str = ""  # earlier releases stored an array as text
     excluded_filters: tuple[RecordedFilter, ...] = ()
+
+    def merge_rows(self) -> Int64Array:
+        return merge_ranges([] if isinstance(self.excluded_rows, str) else self.excluded_rows)
 
 
 def decode_exclusion_options(lineage: DatasetLineage) -> ExclusionOptions:

@@ -5,12 +5,11 @@ from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
 
 import numpy as np
-import pyarrow.parquet as pq
 from msgspec import UNSET
 from msgspec.structs import replace
 
 from exactring.datasets.manifest import KeyType, Manifest, hash_manifest
-from exactring.datasets.stored_exclusions import StoredExclusions, list_dataset_items
+from exactring.datasets.stored_exclusions import list_dataset_items
 from exactring.datasets.stored_lineage import LINEAGE_NAME, DatasetLineage, SourceRecord
 from exactring.errors import MismatchError
 from exactring.ingest.cells.hash_trees import RANGE_ENTRY
@@ -33,6 +32,7 @@ from exactring.ingest.rebuild.claims import (
     count_rows,
     describe_substitute,
     describe_unchecked_column,
+    describe_unselected_records,
     keep_blank_rows,
     list_dialects,
 )
@@ -42,7 +42,6 @@ from exactring.ingest.rebuild.record_indices import RecordLocator, SourceLayout
 from exactring.ingest.rebuild.sidecars import compare_sidecars
 from exactring.ingest.rebuild.snapshot_files import add_unread_counts, count_unread_files
 from exactring.ingest.sources.source import Source
-from exactring.numerics.sampling.ranges import merge_ranges
 
 
 class RebuildVerifier:
@@ -176,16 +175,14 @@ class RebuildVerifier:
         claims = self.claims
         indices = [index for index, item in enumerate(self._pairing) if item.source]
         found = {indices[x]: record for part in reversed(unselected) for x, record in part.items()}
-        for index, (record, source, is_identical) in enumerate(self._pairing):
+        for index, (record, _, is_identical) in enumerate(self._pairing):
             excluded_count = len(_get_records(record)) - (record.included_count or 0)
             if is_identical and index not in found:
                 continue
             if not is_identical and excluded_count <= self._count_recorded_exclusions(index):
                 continue
             first_index = found.get(index, _get_records(record).start)
-            is_counted = excluded_count <= self._count_recorded_exclusions(index)
-            is_explained = record.is_substitute or claims.may_omit_input
-            if is_explained or (is_counted and _has_named_zone(source, claims.exclusions)):
+            if record.is_substitute or claims.may_omit_input:
                 self._unproved_records[index] = first_index
             elif is_identical:
                 raise FalseLineageError(
@@ -221,9 +218,7 @@ class RebuildVerifier:
                 )
             warnings.append(describe_substitute(item, finding))
         warnings += (
-            f"the dataset excludes records of {self._pairing[index].record.name!r}, from record "
-            f"{record} on, that no recorded exclusion selects. That is expected only if it came "
-            "from `rebuild`, or if the rules of its keys' time zone have changed"
+            describe_unselected_records(self._pairing[index].record.name, record)
             for index, record in self._unproved_records.items()
         )
         warnings += (
@@ -271,17 +266,6 @@ def list_attempts(
     for dialect in list_dialects(claims, pairing):
         verifier = RebuildVerifier(claims, pairing, locator, unread_counts)
         yield keep_blank_rows(dialect) if locator.keeps_blank_rows else dialect, verifier
-
-
-def _has_named_zone(source: Source | None, exclusions: StoredExclusions) -> bool:
-    """A revision of the time zone database can move a compared instant to another day."""
-    if source is None or source.format != "parquet":
-        return False
-    with source.open_file(buffering=0) as file:
-        fields = [
-            x for x in pq.read_schema(file) if getattr(x.type, "tz", None) not in (None, "UTC")
-        ]
-    return any(normalize_name(field.name) in exclusions.list_columns() for field in fields)
 
 
 def _has_difference(outer: Difference, inner: Difference) -> bool:
@@ -344,7 +328,6 @@ def _locate_records(
             for index, layout in reversed(list(enumerate(layouts))):
                 layouts[index] = layout._replace(stop_index=stop_index)
                 stop_index = layout.first_index if layout.row_count else stop_index
-            rows = decode_exclusion_options(claims.lineage).excluded_rows
-            recorded_rows = merge_ranges([] if isinstance(rows, str) else rows)
+            recorded_rows = decode_exclusion_options(claims.lineage).merge_rows()
             return RecordLocator(claims.excluded, layouts, keeps_blank_rows, recorded_rows)
     raise MismatchError(messages[0])

@@ -116,6 +116,8 @@ class RowSelector:
         if self._original is not None and self._original.row_form == "absent":
             return restore_indices(chunk, self._original.excluded_records)
         is_included = ~self.match_excluded(chunk, checks_cells=True)
+        if self._original is not None and not is_included.all():
+            self._original.checker.check_excluded_rows(chunk, ~is_included, self._rules)
         if self.inspect_excluded is not None and not is_included.all():
             self.inspect_excluded(chunk.take_rows(np.flatnonzero(~is_included)))
         chunk = chunk.take_rows(np.flatnonzero(is_included))
