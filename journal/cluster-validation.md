@@ -49,7 +49,6 @@ it should leave the cores to training and let validation fall behind; that case 
 
 ## Limits
 
-The log loss is summed in floating point from a histogram of exact logits. Its last bits can differ between processors, which could reorder two steps whose losses agree to 15 digits.
 The rows are scored on one machine, so tens of millions of them delay the end of the job.
 
 ## The behavior that resulted

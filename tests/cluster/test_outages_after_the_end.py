@@ -1,10 +1,12 @@
 """An outage of the control store or the backup at the job's end has no effect once it is over."""
 
+import json
 import sys
 from contextlib import ExitStack
 
 import pytest
 
+from exactring.storage.checksummed_json import encode_value
 from tests.support import commands
 from tests.support.cluster.backup_revisions import finish_job
 from tests.support.commands import (
@@ -85,7 +87,8 @@ def test_a_stop_repeats_a_comparison_that_has_failed(tmp_path, monkeypatch):
         _, url, _ = finish_job(stack, tmp_path, "--backup-interval", 1)
         marker, replacement = tmp_path / "backup/backup.json", tmp_path / "replacement"
         content = marker.read_bytes()
-        replacement.write_bytes(content.replace(b'"format_version":2', b'"format_version":9'))
+        later_marker = {"format_version": 9, "settings_hash": json.loads(content)["settings_hash"]}
+        replacement.write_bytes(encode_value(later_marker))
         replacement.replace(marker)
         wait_for_status(url, lambda status: status.backup_error)
         marker.write_bytes(content)

@@ -20,6 +20,7 @@ from exactring.saved_state.bundle import is_bundle
 from exactring.saved_state.run_files import RunFiles
 from exactring.storage.backups.shards import is_backup
 from exactring.storage.commit_record import History
+from exactring.storage.directories.blobs import is_media_error
 from exactring.storage.directories.history import HistoryStore
 from exactring.system.background import start_daemon_call
 
@@ -35,7 +36,7 @@ def find_backup_settings(
     source_hash = hash_json(["backup", str(path.absolute()), str(dataset)])
     stored = (restore_run_settings(item, source_hash, options) for item in coordinator_directories)
     previous = next(filter(None, stored), None)
-    has_run = any(HistoryStore(item).read_published_record() for item in coordinator_directories)
+    has_run = any(map(_has_run, coordinator_directories))
     if previous is None and not is_backup(path):
         return None
     try:
@@ -57,6 +58,15 @@ def find_backup_settings(
     if options.backup_path is None:
         _logger.warning("the resumed run has no backups; pass --backup %s to continue them", path)
     return dataclasses.replace(settings, job_file_hash=source_hash)
+
+
+def _has_run(directory: Path) -> bool:
+    try:
+        return HistoryStore(directory).read_published_record() is not None
+    except OSError as error:
+        if not is_media_error(error):
+            raise
+        return True  # the leader replaces that history from a machine
 
 
 def _probe_backup(path: Path) -> bool:

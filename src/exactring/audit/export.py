@@ -1,11 +1,11 @@
 """Writing a run's audit bundle."""
 
 import importlib.metadata
+import logging
 import platform
 import shutil
-from collections.abc import Callable
 from concurrent.futures import Future
-from contextlib import closing, suppress
+from contextlib import closing
 from functools import partial
 from pathlib import Path
 
@@ -13,13 +13,23 @@ import msgspec
 
 import exactring
 from exactring.audit.archive_export import COPY_THREAD_COUNT, ArchiveExporter
+from exactring.audit.bundle_check import (
+    ExpectedBundle,
+    build_omission_error,
+    confirm_bundle,
+    encode_omission,
+    find_bundle_problem,
+    sync_bundle,
+)
 from exactring.audit.verify import Verification, check_bundle, verify_bundle
+from exactring.cluster.status import Status
+from exactring.cluster.validation_log import add_logged_results
 from exactring.datasets.bundle_files import CHECKSUMS_NAME, JOB_NAME, SIGNATURE_SUFFIX, SIGNER_NAME
 from exactring.datasets.record_set_files import get_bitmap_name
 from exactring.datasets.regular_files import open_regular_file
 from exactring.datasets.stored_lineage import LINEAGE_NAME
 from exactring.engines.parallel import OrderedPool
-from exactring.errors import IncompleteCopyError, InputError, MismatchError
+from exactring.errors import ExactringError, InputError, MismatchError
 from exactring.job.hashes import hash_job
 from exactring.job.spec import hash_json
 from exactring.saved_state.bundle import (
@@ -48,11 +58,13 @@ from exactring.saved_state.sources import (
     open_saved_run,
 )
 from exactring.storage.commit_record import EMPTY_HASH, CheckpointId, History
+from exactring.storage.directories.blobs import is_media_error
 from exactring.storage.ledger.entry import encode_entries
 from exactring.system.files import create_directory, hash_file, replace_durably, write_durably
 from exactring.system.version import VERSION
 
 _RECORDED_PACKAGES = ("llvmlite", "msgspec", "numba", "numpy", "pyarrow")
+_logger = logging.getLogger(__name__)
 
 
 def export_bundle(
@@ -74,17 +86,17 @@ def export_signed_bundle(
     signing_key: SigningKey | None,
     step: Step = None,
     *,
-    require_validation: Callable[[], None] | None = None,
+    requires_validation: bool = False,
 ) -> Verification:
-    """require_validation is called before the event log, which has the results, is copied."""
+    """With requires_validation, no bundle that lacks a result of --validate is written."""
     source = open_saved_run(run, credentials, step)
     if isinstance(source, BundleSource) and source.step != source.bundle.summary.step:
         raise InputError(f"--step {step}: a bundle is copied whole; export that step from the run")
-    if earlier := _find_equal_bundle(source, output_directory, signing_key):
+    signer = compute_signer(signing_key)
+    if earlier := _find_equal_bundle(source, output_directory, signer, requires_validation):
         return _report_export(source, *earlier)
-    problems: list[str] = []
     with write_bundle_directory(output_directory) as writer:
-        directory = writer.directory
+        directory, expected, omission = writer.directory, None, None
         if isinstance(source, BundleSource):
             original = check_bundle(source.bundle)
             _copy_files(source.bundle, directory)
@@ -92,47 +104,82 @@ def export_signed_bundle(
             if signing_key is None:
                 return copy
         else:
-            problems = _write_bundle(source, writer, require_validation)
+            expected, omission = _write_bundle(source, writer, signer, requires_validation)
         _seal_bundle(writer, signing_key)
         bundle = Bundle(directory)
         verification = check_bundle(bundle, streamed_names=writer.checksums.keys())
-    if problems:
-        raise IncompleteCopyError(
-            f"{output_directory} is a valid bundle, but lacks {len(problems)} archives: "
-            f"{problems[0]}"
-        )
+        if expected and (problem := find_bundle_problem(bundle, verification, expected)):
+            raise ExactringError(f"the run would give a bundle {problem}")
+    if omission:
+        raise build_omission_error(output_directory, *omission)
     return _report_export(source, bundle, verification)
 
 
 def _find_equal_bundle(
-    source: Source, directory: Path, signing_key: SigningKey | None
+    source: Source, directory: Path, signer: str | None, requires_validation: bool
 ) -> tuple[Bundle, Verification] | None:
-    """Return the bundle in directory if it is intact, and has all that this export would write."""
-    with suppress(MismatchError):  # a damaged one is refused like any other content
+    """Return the bundle in directory, if any. Refuse one that this export would not write."""
+    refusal = f"--output {directory} exists and is not an empty directory: it has a"
+    try:
         if (bundle := find_written_bundle(directory)) is None:
             return None
-        if isinstance(source, BundleSource):
-            original, copy = check_bundle(source.bundle), check_bundle(bundle)
-            names = source.bundle.checksums.keys() | bundle.checksums.keys()
-            is_equal = all(
-                source.bundle.checksums.get(name) == bundle.checksums.get(name)
-                for name in names - {SIGNER_NAME}
-            )
-            signer = compute_signer(signing_key) or original.signer
-            return (bundle, copy) if is_equal and copy.signer == signer else None
-        history, summary = source.read_newest(lambda history: history), bundle.summary
-        record, hashes = (
-            history.record,
-            (summary.job_hash, summary.chain_hash, summary.package_hash),
-        )
-        if (
-            hashes == (hash_job(history.job), history.entries[-1].chain_hash, record.package_hash)
-            and set(summary.checkpoints).issuperset(record.archives)
-            and bundle.read_lineage() == source.read_lineage(history.job)
-            and (verification := check_bundle(bundle)).signer == compute_signer(signing_key)
-        ):
-            return bundle, verification
-    return None
+        verification = check_bundle(bundle)
+    except MismatchError as error:
+        raise InputError(f"{refusal} damaged bundle: {error}") from error
+    if isinstance(source, BundleSource):
+        original = check_bundle(source.bundle)
+        names = (source.bundle.checksums.keys() | bundle.checksums.keys()) - {SIGNER_NAME}
+        if any(source.bundle.checksums.get(name) != bundle.checksums.get(name) for name in names):
+            raise InputError(f"{refusal} bundle with other files")
+        if verification.signer != (signer or original.signer):
+            raise InputError(f"{refusal} bundle whose signer is {verification.signer or 'nobody'}")
+        sync_bundle(bundle)
+        return bundle, verification
+    history = source.read_newest(lambda history: history)
+    expected, _ = _describe_bundle(source, history, signer, requires_validation)
+    if problem := find_bundle_problem(bundle, verification, expected):
+        raise InputError(f"{refusal} bundle {problem}")
+    confirm_bundle(bundle)
+    return bundle, verification
+
+
+def _describe_bundle(
+    source: ClusterSource, history: History, signer: str | None, requires_validation: bool
+) -> tuple[ExpectedBundle, bytes]:
+    """Return what the bundle of history must have, and its event log.
+
+    A bundle is never replaced, so that of the last step waits for the validation results.
+    """
+    record, job, best_step = history.record, history.job, None
+    lineage, is_final = source.read_lineage(job), record.step == job.steps
+    status = source.wait_for_results() if is_final else None
+    if requires_validation and status and (steps := list(status.pending_validation_steps)):
+        cause = status.validation_error or "interrupted"
+        raise ExactringError(f"steps {steps} were not validated: {cause}")
+    try:
+        events = source.read_events()
+    except OSError as error:
+        if not is_media_error(error):
+            raise
+        _logger.warning("the run's event log is unreadable, and is left out: %s", error)
+        events = b""
+    if is_final:
+        if status is None or status.best_step is None:
+            status = Status(state="finished", saved_step=record.step, total_steps=job.steps)
+            status = add_logged_results(status, events, record.archives, lambda: history.entries)
+        best_step = None if status.pending_validation_steps else status.best_step
+    expected = ExpectedBundle(
+        job_hash=hash_job(job),
+        step=record.step,
+        signer=signer,
+        package_hash=record.package_hash,
+        chain_hash=history.entries[-1].chain_hash,
+        lineage=lineage,
+        archive_steps=[item.step for item in record.archives],
+        best_step=best_step,
+        requires_validation=requires_validation,
+    )
+    return expected, events
 
 
 def _report_export(source: Source, bundle: Bundle, verification: Verification) -> Verification:
@@ -144,9 +191,9 @@ def _report_export(source: Source, bundle: Bundle, verification: Verification) -
 
 
 def _write_bundle(
-    source: ClusterSource, writer: BundleWriter, require_validation: Callable[[], None] | None
-) -> list[str]:
-    """Return, for each archive that the bundle lacks, the cause."""
+    source: ClusterSource, writer: BundleWriter, signer: str | None, requires_validation: bool
+) -> tuple[ExpectedBundle, tuple[list[int], str] | None]:
+    """Return what the bundle must have, and the steps and a cause of the archives that it lacks."""
     directory, file_copies = writer.directory, dict[str, Future[None]]()
 
     def start_copies(history: History) -> None:
@@ -187,16 +234,19 @@ def _write_bundle(
     dataset_path = None
     if job.data.dataset_hash is not None:
         dataset_path = source.read_dataset_path(job.data.dataset_hash)
-    if lineage := source.read_lineage(job):
-        write_durably(directory / LINEAGE_NAME, lineage)
+    expected, events = _describe_bundle(source, history, signer, requires_validation)
+    if expected.lineage:
+        write_durably(directory / LINEAGE_NAME, expected.lineage)
     write_durably(directory / JOB_NAME, _encode_document(job))
     write_durably(directory / LEDGER_NAME, encode_entries(history.entries))
-    if require_validation:
-        require_validation()
-    write_durably(directory / EVENTS_NAME, source.read_events())
+    omitted_steps = sorted({*expected.archive_steps} - {item.step for item in checkpoints})
+    omission = (omitted_steps, problems[0]) if problems else None
+    write_durably(
+        directory / EVENTS_NAME, events + (encode_omission(*omission) if omission else b"")
+    )
     summary = _summarize_history(history, checkpoints, dataset_path)
     write_durably(directory / SUMMARY_NAME, _encode_document(summary))
-    return problems
+    return expected, omission
 
 
 def _seal_bundle(writer: BundleWriter, signing_key: SigningKey | None) -> None:

@@ -5,109 +5,195 @@ import sys
 import tempfile
 from functools import partial
 from pathlib import Path
+from typing import NamedTuple
 
 import msgspec
 
+from exactring.audit.bundle_check import ExpectedBundle, confirm_bundle, find_bundle_problem
 from exactring.audit.export import export_signed_bundle
 from exactring.audit.verify import check_bundle
-from exactring.cluster.client import CoordinatorClient
+from exactring.cluster.coordinator.backup_check import (
+    ExpectedBackup,
+    find_backup_problem,
+    find_manifest,
+)
+from exactring.cluster.coordinator.backups import get_backup_path
+from exactring.cluster.coordinator.bundle_export import read_bundle_versions
 from exactring.cluster.logs import configure_logging
 from exactring.cluster.processes import exit_with_parent
-from exactring.cluster.settings import CoordinatorSettings
+from exactring.cluster.settings import BundleOutput, CoordinatorSettings, RunSettings
 from exactring.cluster.status import Status
-from exactring.cluster.validation_log import list_due_steps, list_logged_steps
-from exactring.datasets.lineage_revisions import find_removed_column
-from exactring.errors import ExactringError, InputError
+from exactring.cluster.validation_log import decode_results, select_results
+from exactring.datasets.package import hash_package
+from exactring.datasets.stored_lineage import LINEAGE_NAME
+from exactring.errors import ExactringError, IncompleteCopyError, InputError, MismatchError
 from exactring.job.hashes import hash_job
-from exactring.object_store import RequestRefusedError, S3Path, StoreUnavailableError, parse_path
-from exactring.saved_state.best_step import wait_for_validation
+from exactring.object_store import AccessDeniedError, RequestRefusedError, S3Path, parse_path
+from exactring.object_store.streamed_upload import StreamedUpload
+from exactring.object_store.transient_errors import is_transient_error
+from exactring.saved_state.bundle import EVENTS_NAME, MAX_EVENT_LOG_BYTES, SUMMARY_NAME, Bundle
 from exactring.saved_state.outputs import check_bundle_directory, find_written_bundle
-from exactring.saved_state.signatures import SigningKey, compute_signer, decode_signing_key
+from exactring.saved_state.signatures import compute_signer, decode_signing_key
 from exactring.storage.backups.store import BackupStore
-from exactring.storage.commit_record import CommitRecord
-from exactring.system.files import create_directory
+from exactring.system.files import create_directory, find_file
+from exactring.system.path_probe import call_with_probes, resolve_path
 
 _logger = logging.getLogger(__name__)
 
 
-def find_exported_status(
-    settings: CoordinatorSettings, output_directory: Path, signing_key: SigningKey | None
-) -> Status | None:
-    """Return the status of the job's complete bundle; None if output_directory can take it."""
-    run = settings.run
-    for name, path in ("--run-dir", settings.run_directory), ("--backup", run.options.backup_path):
-        if path and parse_path(path).resolve().is_relative_to(output_directory.resolve()):
-            raise InputError(f"{name} {path} is, or is inside, --output {output_directory}")
+class FinalBundle(NamedTuple):
+    bundle: Bundle
+    status: Status
+
+
+def check_output(settings: CoordinatorSettings, validates: bool) -> FinalBundle | None:
+    """Return the job's complete bundle; None if --output can take it, or does not answer."""
+    output = settings.output
+    assert output is not None
+    directory, backup_path = output.directory, get_backup_path(settings.run)
+    for name, path in (
+        ("--run-dir", resolve_path(settings.run_directory)),
+        ("--backup", backup_path),
+    ):
+        if path and path.is_relative_to(directory):
+            raise InputError(f"{name} {path} is, or is inside, --output {directory}")
     try:
-        if (bundle := find_written_bundle(output_directory)) is None:
-            check_bundle_directory(output_directory)
-            _check_writable(output_directory)
-            return None
-    except RequestRefusedError:
+        bundle = call_with_probes([directory], partial(_find_bundle_or_check_directory, directory))
+    except RequestRefusedError as error:
+        # Expired credentials have various error codes, and may be renewed before the next start.
+        if isinstance(error, AccessDeniedError) or "NoSuchBucket" in str(error):
+            raise InputError(f"cannot use --output {directory}: {error}") from None
         raise
-    except StoreUnavailableError as error:
-        _logger.warning("--output %s is checked once it answers: %s", output_directory, error)
-        return None
-    status, values = bundle.status, run.excluded_values
-    if status.job_hash != hash_job(run.job):
-        problem = f"of another job, {status.job_hash}"
-    elif status.state != "finished":
-        problem = f"of step {status.saved_step}, before the job's last step {run.job.steps}"
-    elif run.package and bundle.read_package() != run.package:
-        problem = f"with another package hash, {status.package_hash}"
-    elif values and (column := find_removed_column(values, bundle.read_lineage())):
-        problem = f"without some of the excluded values of {column}"
-    elif (signer := check_bundle(bundle).signer) != compute_signer(signing_key):
-        problem = f"whose signer is {signer or 'nobody'}, unlike --signing-key"
-    else:
-        return msgspec.structs.replace(bundle.read_full_status(), validation_error=None)
-    raise InputError(f"--output {output_directory} already has a bundle {problem}")
-
-
-def is_backup_behind(backup_path: str | Path | None, exported: Status) -> bool:
-    """Return whether --backup is unreadable, or lacks exported's step, an archive or a result."""
-    if backup_path is None:
-        return False
-    store = BackupStore(parse_path(backup_path))
-    try:
-        record = next((item.record for item in store.read_manifests(exported.saved_step)), None)
-        return (
-            record is None
-            or record.chain_hash != exported.chain_hash
-            or not all(map(store.checkpoints.read_manifest, record.checkpoints))
-            or _lacks_validation(store, record, exported)
-        )
+    except MismatchError as error:
+        raise _build_damage_error(directory, error) from error
     except (ExactringError, OSError) as error:
-        _logger.warning("cannot read --backup %s: %s", backup_path, error)
-        return True
+        if not is_transient_error(error):
+            raise
+        _logger.warning("--output %s is checked once it answers: %s", directory, error)
+        return None
+    if bundle is None:
+        return None
+    check = partial(_check_final_bundle, bundle, settings.run, output, validates)
+    return call_with_probes([directory], check)
 
 
-def _lacks_validation(store: BackupStore, record: CommitRecord, exported: Status) -> bool:
-    if exported.best_step is None:
-        return False
-    steps = list_due_steps(exported.total_steps or 0, record.archives)
-    return not steps <= {
-        *exported.pending_validation_steps,
-        *list_logged_steps(store.read_events()),
-    }
+def confirm_outputs(settings: CoordinatorSettings, status: Status) -> None:
+    """Raise unless the bundle and the backup are complete. status is that of the process's end.
+
+    Another coordinator may have written them, or another job, so only the check itself counts.
+    """
+    output = settings.output
+    assert output is not None
+    directory, run = output.directory, settings.run
+    call_on_output = partial(call_with_probes, [directory])
+    problem = f"the coordinator stopped before it wrote --output {directory}"
+    try:
+        if (bundle := call_on_output(partial(find_written_bundle, directory))) is None:
+            raise ExactringError(problem)
+        versions = output.verified_versions
+        if not versions or versions != call_on_output(partial(read_bundle_versions, directory)):
+            call_on_output(
+                partial(_check_final_bundle, bundle, run, output, bool(run.validation_inputs))
+            )
+    except (
+        InputError,
+        MismatchError,
+    ) as error:  # the next start classifies it
+        raise ExactringError(f"{problem}: {error}") from error
+    has_backup = status.state == "finished" and status.backup_step == run.job.steps
+    if not has_backup and (backup_problem := complete_backup(run, bundle)):
+        raise IncompleteCopyError(
+            f"--output has the bundle, but --backup {get_backup_path(run)} is incomplete: "
+            f"{backup_problem}. Repeat the command"
+        )
 
 
-def _check_writable(output_directory: Path) -> None:
-    if not isinstance(output_directory, S3Path):
-        directory = output_directory if output_directory.exists() else output_directory.parent
-        try:
-            create_directory(directory)
-            tempfile.TemporaryFile(dir=directory).close()
-        except OSError as error:
-            raise InputError(f"cannot write --output {output_directory}: {error}") from error
+def complete_backup(run: RunSettings, bundle: Bundle) -> str | None:
+    """Give --backup the results of the job's final bundle, and return what else it lacks."""
+    if (path := get_backup_path(run)) is None:
+        return None
+    expected = call_with_probes([bundle.directory], partial(_describe_backup, bundle))
+
+    def check_backup() -> str | None:
+        store = BackupStore(path)
+        if (problem := find_backup_problem(store, expected)) and find_manifest(store, expected):
+            store.write_results(expected.result_lines)
+            problem = find_backup_problem(store, expected)
+        if problem is None:
+            store.sync_files()
+        return problem
+
+    try:
+        return call_with_probes([path], check_backup)
+    except (ExactringError, OSError) as error:
+        return str(error)
 
 
-def require_validation(client: CoordinatorClient) -> None:
-    """A bundle is never replaced, so one that lacks a result would keep another best step."""
-    status = wait_for_validation(client)
-    if steps := list(status.pending_validation_steps):
-        cause = status.validation_error or "interrupted"
-        raise ExactringError(f"steps {steps} were not validated: {cause}")
+def _describe_backup(bundle: Bundle) -> ExpectedBackup:
+    summary, hashes = (
+        bundle.summary,
+        (bundle.status.package_hash, bundle.checksums.get(LINEAGE_NAME)),
+    )
+    results = decode_results(bundle.read_file(EVENTS_NAME, MAX_EVENT_LOG_BYTES))
+    entries = list(bundle.read_entries()) if results else []
+    return ExpectedBackup(
+        step=summary.step,
+        chain_hash=summary.chain_hash,
+        job_hash=summary.job_hash,
+        file_hashes=list(filter(None, hashes)),
+        archives=summary.checkpoints,
+        result_lines=list(select_results(results, entries)),
+        entries=entries,
+    )
+
+
+def _check_final_bundle(
+    bundle: Bundle, run: RunSettings, output: BundleOutput, validates: bool
+) -> FinalBundle:
+    expected = ExpectedBundle(
+        job_hash=hash_job(run.job),
+        step=run.job.steps,
+        signer=compute_signer(decode_signing_key(output.signing_key)),
+        package_hash=hash_package(run.package) if run.package else None,
+        excluded_values=run.excluded_values,
+        requires_validation=validates,
+    )
+    versions = read_bundle_versions(output.directory)
+    try:
+        problem = find_bundle_problem(bundle, check_bundle(bundle), expected)
+    except MismatchError as error:
+        raise _build_damage_error(output.directory, error) from error
+    if problem:
+        raise InputError(f"--output {output.directory} already has a bundle {problem}")
+    confirm_bundle(bundle)
+    output.verified_versions.clear()
+    output.verified_versions.update(versions)
+    status = msgspec.structs.replace(bundle.read_full_status(), validation_error=None)
+    return FinalBundle(bundle, status)
+
+
+def _build_damage_error(directory: Path, error: MismatchError) -> InputError:
+    return InputError(f"--output {directory} already has a bundle, which is damaged: {error}")
+
+
+def _find_bundle_or_check_directory(directory: Path) -> Bundle | None:
+    if (bundle := find_written_bundle(directory)) is not None:
+        return bundle
+    try:
+        check_bundle_directory(directory)
+    except InputError:
+        if (bundle := find_written_bundle(directory)) is None:
+            raise
+        return bundle  # the leader has completed it meanwhile
+    if isinstance(directory, S3Path):  # this needs the permission to write, and creates no object
+        StreamedUpload((directory / SUMMARY_NAME).object_name, "probe").abort_upload()
+        return None
+    try:
+        create_directory(parent := directory if find_file(directory) else directory.parent)
+        tempfile.TemporaryFile(dir=parent).close()
+    except OSError as error:
+        raise InputError(f"cannot write --output {directory}: {error}") from error
+    return None
 
 
 def run_export(
@@ -119,13 +205,12 @@ def run_export(
     signing_key = decode_signing_key(sys.stdin.buffer.read())
     credentials_path = Path(credentials) if credentials else None
     try:
-        client = CoordinatorClient(url, credentials_path)
         verification = export_signed_bundle(
             url,
             parse_path(output_directory),
             credentials_path,
             signing_key,
-            require_validation=partial(require_validation, client) if validates else None,
+            requires_validation=bool(validates),
         )
     except (ExactringError, OSError) as error:
         sys.stdout.write(str(error))

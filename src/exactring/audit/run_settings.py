@@ -3,6 +3,7 @@
 import dataclasses
 import logging
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 
 import msgspec
@@ -35,7 +36,9 @@ from exactring.saved_state.bundle import CHECKPOINTS_NAME, PREPROCESSING_NAME, B
 from exactring.storage.blob_store import open_run_blobs
 from exactring.storage.directories.history import HistoryStore
 from exactring.storage.directories.run_directory import COORDINATOR_DIRECTORY
+from exactring.system.background import start_daemon_call
 from exactring.system.files import hash_file
+from exactring.system.path_probe import RESOLVE_TIMEOUT_S, resolve_path
 
 _logger = logging.getLogger(__name__)
 
@@ -80,7 +83,10 @@ def load_run_settings(
     """
     check_outside_bundles(run_directory.resolve().parent, f"--run-dir {run_directory}")
     if options.backup_path and not isinstance(backup := parse_path(options.backup_path), S3Path):
-        check_outside_bundles(backup, f"--backup {backup}")  # an object store may be down
+        options = dataclasses.replace(options, backup_path=resolve_path(backup))
+        check = partial(check_outside_bundles, backup, f"--backup {backup}")
+        with suppress(OSError):  # the job starts during an outage
+            start_daemon_call(check, "backup").result(RESOLVE_TIMEOUT_S)
     if replay_from_step is None and (run_directory / REPLAY_MARKER_NAME).exists():
         raise InputError(f"{run_directory} holds a replay; train in another --run-dir")
     if replay_from_step is None:

@@ -1,5 +1,6 @@
 """The commands that start processes: train, coordinator and worker."""
 
+import logging
 import socket
 from dataclasses import replace
 from pathlib import Path
@@ -25,9 +26,11 @@ from exactring.cluster.settings import (
     WorkerSettings,
     choose_recompute_fraction,
 )
-from exactring.errors import ExactringError, InputError
+from exactring.errors import InputError
 from exactring.system.imports import shorten_imports
 from exactring.system.resources import choose_worker_threads
+
+_logger = logging.getLogger(__name__)
 
 JobOrBundleArgument = Annotated[
     Path, Argument(metavar="JOB", help="A job file, a bundle or a backup.")
@@ -149,6 +152,7 @@ def run_coordinator(
         Option(
             "--output",
             metavar="BUNDLE",
+            parser=Path,  # see run_options.BackupOption
             help="Export the finished job before any worker exits. An existing BUNDLE is kept.",
         ),
     ] = None,
@@ -160,23 +164,28 @@ def run_coordinator(
 ) -> None:
     """Run one coordinator of a real cluster. Given a bundle, it replays it."""
     with shorten_imports():
-        from exactring.audit.final_export import find_exported_status, is_backup_behind
+        from exactring.audit.final_export import check_output, complete_backup, confirm_outputs
         from exactring.audit.run_settings import load_run_settings
+        from exactring.audit.written_bundle import resume_written_bundle
         from exactring.cluster.coordinator import server
         from exactring.cluster.coordinator.finished_server import announce_finished_job
         from exactring.cluster.logs import configure_logging
+        from exactring.datasets.bundle_files import check_outside_bundles
         from exactring.object_store.transient_errors import reclassify_disk_faults
         from exactring.replay.intervals.server import run_interval_coordinator
         from exactring.replay.parallel_intervals import plan_cluster_intervals
         from exactring.replay.result import conclude_replay
         from exactring.saved_state.bundle import is_bundle
-        from exactring.saved_state.outputs import find_written_bundle
         from exactring.saved_state.signatures import encode_signing_key, load_signing_key
         from exactring.storage.backups.shards import is_backup
         from exactring.storage.directories.run_directory import INTERVALS_FILE
+        from exactring.storage.ledger.entry import encode_entries
+        from exactring.system.path_probe import resolve_path
 
     configure_logging("coordinator")
     host, port = parse_listen_address(listen)
+    if store_url and (store_file := store_url.removeprefix("sqlite://")) not in (store_url, ""):
+        check_outside_bundles(Path(store_file).resolve().parent, f"--store {store_url}")
     if not resumes_bundle and is_backup(job):
         raise InputError(f"{job} is a backup; pass --resume to continue from it")
     is_replay = not resumes_bundle and is_bundle(job)
@@ -228,14 +237,21 @@ def run_coordinator(
         started_at_unix_s=STARTED_AT_UNIX_S if store_url else IMPORTED_AT_UNIX_S,
     )
     if output_directory is not None:
-        exported = find_exported_status(settings, output_directory, signing_key)
-        if exported and not is_backup_behind(run.options.backup_path, exported):
-            announce_finished_job(settings, exported, advertise)
-            print_final_status(exported, as_json)
+        output = BundleOutput(resolve_path(output_directory), encode_signing_key(signing_key))
+        with reclassify_disk_faults():
+            final = check_output(replace(settings, output=output), bool(validation_inputs))
+        if final and (problem := complete_backup(run, final.bundle)) is None:
+
+            def read_ledger(from_step: int) -> bytes:
+                return encode_entries(list(final.bundle.read_entries())[from_step:])
+
+            announce_finished_job(settings, final.status, read_ledger, advertise)
+            print_final_status(final.status, as_json)
             return
-        encoded_key = encode_signing_key(signing_key)
-        output = BundleOutput(output_directory.resolve(), encoded_key, exported is not None)
-        settings = replace(settings, output=output)
+        if final:
+            _logger.warning("--output has the bundle, but --backup is incomplete: %s", problem)
+            run = resume_written_bundle(run, final.bundle)
+        settings = replace(settings, output=replace(output, is_written=final is not None))
     settings = replace(settings, run=_add_validation(run, run_directory, validation_inputs))
     if is_replay:
         settings = plan_cluster_intervals(settings, parallel_interval_count)
@@ -246,8 +262,8 @@ def run_coordinator(
         print_replay_result(result, as_json)
     else:
         print_final_status(status, as_json)
-    if output_directory is not None and not find_written_bundle(output_directory):
-        raise ExactringError(f"the coordinator stopped before it wrote --output {output_directory}")
+    if settings.output is not None:
+        confirm_outputs(settings, status)
 
 
 def run_worker(

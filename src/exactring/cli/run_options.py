@@ -56,6 +56,7 @@ BackupOption = Annotated[
     Option(
         "--backup",
         metavar="PATH",
+        parser=Path,  # the default one calls stat, which blocks on a hung mount
         help="Keep a recent saved step in this directory or at s3://, which all machines reach.",
     ),
 ]
@@ -83,6 +84,7 @@ ValidateOption = Annotated[
     Option(
         "--validate",
         metavar="INPUT",
+        parser=Path,  # see BackupOption
         help="Evaluate up to 16 steps on these rows, and keep them for --step best; repeatable.",
     ),
 ]

@@ -3,7 +3,7 @@
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
-from functools import cached_property
+from functools import cached_property, partial
 from pathlib import Path
 from typing import NamedTuple
 
@@ -38,7 +38,7 @@ from exactring.storage.directories.run_directory import (
     read_cluster_info,
     read_event_log,
 )
-from exactring.storage.ledger.entry import encode_entries
+from exactring.storage.ledger.entry import LedgerEntry, encode_entries
 from exactring.storage.referenced_blobs import list_directory_copies, list_referenced_blobs
 from exactring.system.locks import is_directory_locked
 
@@ -151,9 +151,12 @@ class DirectoryReader:
             chain_hash=entry.chain_hash,
             loss=entry.loss,
         )
-        with suppress(OSError):  # the run does not depend on its event log
-            return add_logged_results(status, self.read_events(), record.archives)
-        return status
+        try:
+            return add_logged_results(
+                status, self.read_events(), record.archives, partial(self._read_entries, history)
+            )
+        except OSError as error:  # the run does not depend on its event log
+            return replace(status, validation_error=f"cannot read the event log: {error}")
 
     def read_ledger(self, from_step: int = 0) -> bytes:
         if client := self.find_client():
@@ -199,6 +202,13 @@ class DirectoryReader:
             f"no coordinator is running in {self.directory}, and the job may be training; "
             "pass the coordinators' URLs"
         )
+
+    def _read_entries(self, history: History) -> list[LedgerEntry]:
+        """history may have only its last entry."""
+        if len(history.entries) > history.record.step:
+            return history.entries
+        stored = self._read_stored_history()
+        return stored.history.entries if stored else []
 
     def _list_stored_copies(self, blob_hash: str) -> list[Copy]:
         return list_directory_copies(self.directory, blob_hash)
@@ -326,6 +336,7 @@ class BackupReader(DirectoryReader):
 
     def read_status(self) -> Status:
         """Check the head, the archives and the preprocessing files by content."""
+        newest_step = self.store.find_newest_step()  # first, since a leader may add a later one
         status = self.read_stored_status()
         reason = "this is a backup" if status.state == "stopped" else status.reason
         assert self._history is not None
@@ -338,10 +349,13 @@ class BackupReader(DirectoryReader):
             problem = "the manifest or the notation is missing or damaged"
             return replace(status, reason=reason, backup_error=problem)
         for blob_hash in list_referenced_blobs(record, job, self._read_blob):
-            if not (blob_hash in self._converter.blobs or self.store.blobs.has_blob(blob_hash)):
+            if not (blob_hash in self._converter.blobs or self.store.has_blob(blob_hash)):
                 problem = f"the preprocessing file {blob_hash} is missing or damaged"
                 return replace(status, reason=reason, backup_error=problem)
-        return replace(status, reason=reason, backup_step=status.saved_step)
+        status = replace(status, reason=reason, backup_step=status.saved_step)
+        if newest_step is not None and newest_step > record.step:
+            return replace(status, backup_error=f"the later step {newest_step} is damaged")
+        return status
 
     def read_events(self) -> bytes:
         return self.store.read_events()

@@ -174,6 +174,8 @@ class BundleOutput:
     directory: Path
     signing_key: bytes = field(repr=False)  # empty for an unsigned bundle
     is_written: bool = False  # by an earlier start, whose last backup is incomplete
+    # The version of each file when this process last verified the bundle; empty before that.
+    verified_versions: dict[Path, object] = field(default_factory=dict)
 
 
 @dataclass(frozen=True, kw_only=True)

@@ -53,10 +53,9 @@ def check_final_status(status: Status) -> None:
             "start the job again to complete it"
         )
     if status.state == "finished" and status.validation_error is not None:
-        raise IncompleteCopyError(
-            f"the job has finished, but steps {list(status.pending_validation_steps)} were not "
-            f"validated: {status.validation_error}"
-        )
+        steps = list(status.pending_validation_steps)
+        problem = f"steps {steps} were not validated" if steps else "its validation is incomplete"
+        raise IncompleteCopyError(f"the job has finished, but {problem}: {status.validation_error}")
 
 
 class ChunkHolder(Struct, frozen=True):

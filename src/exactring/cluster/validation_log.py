@@ -1,19 +1,22 @@
 """The results of --validate in an event log, and the best step (journal/cluster-validation.md)."""
 
-from collections.abc import Collection, Iterable
+from collections.abc import Callable, Collection, Iterable
 from contextlib import suppress
-from typing import TypeVar
 
 import msgspec
 
 from exactring.cluster.settings import list_validation_steps
 from exactring.cluster.status import Status
+from exactring.storage.checksummed_json import decode_value, encode_value
 from exactring.storage.commit_record import CheckpointId
+from exactring.storage.ledger.entry import LedgerEntry
 from exactring.system.decoding import DECODE_ERRORS
 
 VALIDATION_EVENT = "validation"
 VALIDATION_STARTED_EVENT = "validation_started"
 VALIDATION_FAILED_EVENT = "validation_failed"
+_TERM_EVENT = "term_started"
+_CHECKSUM_MEMBER = b',"crc32":'  # only results have one
 
 
 class ValidationResult(msgspec.Struct, frozen=True, kw_only=True):
@@ -25,33 +28,48 @@ class ValidationResult(msgspec.Struct, frozen=True, kw_only=True):
     log_loss: float
     auc: float | None = None
     time: float = 0.0
+    crc32: int | None = None  # of the rest of its line
 
 
-class _Failure(msgspec.Struct, frozen=True):
+class _Event(msgspec.Struct, frozen=True):
     time: float
-    reason: str
+    reason: str = ""
 
 
-Event = TypeVar("Event", ValidationResult, _Failure)
+Results = dict[bytes, ValidationResult]  # by their lines, the last evaluation last
 
 
-def read_results(event_log: bytes) -> list[ValidationResult]:
-    """Return the results on the rows that were evaluated last, in the order of their times."""
-    results = _decode_events(event_log, VALIDATION_EVENT, ValidationResult)
-    return [item for item in results if item.rows_hash == results[-1].rows_hash]
+def encode_result(time: float, fields: dict[str, object]) -> bytes:
+    """Return the line of a result, which ends with a checksum."""
+    content = msgspec.json.encode({"time": time, "event": VALIDATION_EVENT} | fields)
+    return encode_value(msgspec.Raw(content)) + b"\n"  # type: ignore[arg-type]
 
 
-def list_logged_steps(event_log: bytes) -> set[int]:
-    return {item.step for item in _decode_events(event_log, VALIDATION_EVENT, ValidationResult)}
+def decode_results(event_log: bytes) -> Results:
+    """Return the intact results, of any job and rows."""
+    results = {}
+    for line in _find_event_lines(event_log, VALIDATION_EVENT):
+        with suppress(*DECODE_ERRORS):
+            results[line + b"\n"] = decode_value(line, ValidationResult)
+    return dict(sorted(results.items(), key=lambda x: (x[1].crc32 is not None, x[1].time)))
 
 
-def _decode_events(event_log: bytes, name: str, event_type: type[Event]) -> list[Event]:
-    events, marker = [], f'"event":"{name}"'.encode()
-    for line in event_log.splitlines():
-        if marker in line:
-            with suppress(*DECODE_ERRORS):
-                events.append(msgspec.json.decode(line, type=event_type))
-    return sorted(events, key=lambda item: item.time)
+def select_results(results: Results, entries: Iterable[LedgerEntry]) -> Results:
+    """Return those of the weights of entries, on the rows that they were evaluated on last."""
+    steps = {item.step for item in results.values()}
+    weights = {(entry.step, entry.weights_hash) for entry in entries if entry.step in steps}
+    own = [(line, x) for line, x in results.items() if (x.step, x.weights_hash) in weights]
+    return {line: item for line, item in own if item.rows_hash == own[-1][1].rows_hash}
+
+
+def list_missing_steps(
+    event_log: bytes, result_lines: Iterable[bytes], entries: Iterable[LedgerEntry]
+) -> list[int]:
+    """Return the steps for which a reader of event_log would not get the result of result_lines."""
+    stored = select_results(decode_results(event_log), entries).values()
+    rows_hashes = {item.step: item.rows_hash for item in stored}
+    expected = decode_results(b"".join(result_lines)).values()
+    return sorted({item.step for item in expected if rows_hashes.get(item.step) != item.rows_hash})
 
 
 def add_results(
@@ -81,13 +99,49 @@ def list_due_steps(total_steps: int, archives: Iterable[CheckpointId]) -> set[in
 
 
 def add_logged_results(
-    status: Status, event_log: bytes, archives: Iterable[CheckpointId]
+    status: Status,
+    event_log: bytes,
+    archives: Iterable[CheckpointId],
+    read_entries: Callable[[], Iterable[LedgerEntry]],
 ) -> Status:
     """Extend the status of stored files: a run directory, a backup or a bundle."""
-    if not (results := read_results(event_log)):
+    results = decode_results(event_log)
+    if not (results and (own_results := list(select_results(results, read_entries()).values()))):
         return status
-    status = add_results(status, results, list_due_steps(status.total_steps or 0, archives))
-    failures = _decode_events(event_log, VALIDATION_FAILED_EVENT, _Failure)
-    if status.pending_validation_steps and failures and failures[-1].time > results[-1].time:
-        return msgspec.structs.replace(status, validation_error=failures[-1].reason)
-    return status
+    status = add_results(status, own_results, list_due_steps(status.total_steps or 0, archives))
+    if not status.pending_validation_steps:
+        return status
+    last_time = max(item.time for item in own_results)
+    failures = _decode_events(event_log, VALIDATION_FAILED_EVENT)
+    if failures and failures[-1].time > last_time:
+        cause = failures[-1].reason
+    elif any(line + b"\n" not in results for line in _find_lines(event_log, _CHECKSUM_MEMBER)):
+        cause = "a result in the event log is damaged"
+    elif status.saved_step == status.total_steps and not _has_later_term(event_log, last_time):
+        cause = "the event log ends before their results"
+    else:
+        return status
+    return msgspec.structs.replace(status, validation_error=cause)
+
+
+def _has_later_term(event_log: bytes, time: float) -> bool:
+    """Return whether a leader without --validate may have continued the run after time."""
+    starts = _decode_events(event_log, VALIDATION_STARTED_EVENT)
+    time = max([time, *(item.time for item in starts)])
+    return any(item.time > time for item in _decode_events(event_log, _TERM_EVENT))
+
+
+def _decode_events(event_log: bytes, name: str) -> list[_Event]:
+    events = []
+    for line in _find_event_lines(event_log, name):
+        with suppress(*DECODE_ERRORS):
+            events.append(msgspec.json.decode(line, type=_Event))
+    return sorted(events, key=lambda item: item.time)
+
+
+def _find_event_lines(event_log: bytes, name: str) -> list[bytes]:
+    return _find_lines(event_log, f'"event":"{name}"'.encode())
+
+
+def _find_lines(event_log: bytes, marker: bytes) -> list[bytes]:
+    return [line for line in event_log.splitlines() if marker in line]

@@ -36,7 +36,7 @@ BUNDLE_FORMAT_VERSION = 2  # format 1 has no package_hash, so that is computed f
 LEDGER_NAME = "ledger.jsonl"
 EVENTS_NAME = "events.jsonl"
 CHECKPOINTS_NAME = "checkpoints"
-MAX_EVENT_LOG_BYTES = 1 << 30
+MAX_EVENT_LOG_BYTES = 4 << 30  # as in a backup
 _MAX_MANIFEST_BYTES = 32 << 20
 _MAX_ENTRY_BYTES = 1 << 20
 
@@ -126,7 +126,9 @@ class Bundle(BundleFiles):
     def read_full_status(self) -> Status:
         """Return status with the validation results of the event log, which are only claims."""
         events = self.read_file(EVENTS_NAME, MAX_EVENT_LOG_BYTES)
-        return add_logged_results(self.status, events, self.summary.checkpoints)
+        return add_logged_results(
+            self.status, events, self.summary.checkpoints, self._decode_ledger
+        )
 
     @functools.cached_property
     def job(self) -> Job:

@@ -31,6 +31,7 @@ from exactring.system.files import (
     stage_directory,
     sync_directory,
     sync_file,
+    walk_files,
 )
 
 _SIGNATURE_RANGE_BYTES = 1 << 20
@@ -234,7 +235,9 @@ def _has_other_content(target: Path) -> bool:
             return target.exists() and (not target.is_dir() or bool(list_content(target)))
     elif target.is_nonempty_object():
         return True
-    names = [path.relative_to(target).as_posix() for path in target.rglob("*") if path.is_file()]
+    is_local = not isinstance(target, S3Path)
+    paths = walk_files(target) if is_local else (x for x in target.rglob("*") if x.is_file())
+    names = [path.relative_to(target).as_posix() for path in paths]
     if isinstance(target, S3Path) and names and SUMMARY_NAME not in names:
         return True
     return not all(_UPLOADED_NAME.fullmatch(x) or x.startswith(INNER_STAGING_NAME) for x in names)

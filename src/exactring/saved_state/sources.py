@@ -181,15 +181,19 @@ class ClusterSource:
 
     def _wait_for_validation(self) -> Status:
         """Return a status with the results of all steps that are saved now, if they can be had."""
-        if (client := find_client(self._reader)) and (
-            status := wait_for_validation(client)
-        ).best_step is not None:
+        if (status := self.wait_for_results()) and status.best_step is not None:
             return status
         history = self._read_history()  # the coordinator, if any, runs without --validate
         status = Status(
             state="stopped", saved_step=history.record.step, total_steps=history.job.steps
         )
-        return add_logged_results(status, self.read_events(), history.record.archives)
+        events = self.read_events()
+        return add_logged_results(status, events, history.record.archives, lambda: history.entries)
+
+    def wait_for_results(self) -> Status | None:
+        """Return the coordinator's status once it has validated all that it can; None offline."""
+        client = find_client(self._reader)
+        return wait_for_validation(client) if client else None
 
     def report_export(
         self, run_id: str, job_hash: str, lineage_hash: str, checkpoint_steps: list[int]

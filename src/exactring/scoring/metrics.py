@@ -17,6 +17,7 @@ from exactring.job.arrays import Bytes, Int32Array
 
 Float64Array = NDArray[np.float64]
 
+_LOG_2 = 0.6931471805599453
 ROC_POINT_COUNT = 100
 CALIBRATION_BIN_COUNT = 10
 # Fixed, so that the bands of two weeks can be compared.
@@ -112,6 +113,21 @@ class Evaluation(NamedTuple):
     curves: Curves
 
 
+def _compute_logs(values: Float64Array) -> Float64Array:
+    """Return natural logarithms that are the same on every processor, unlike those of NumPy.
+
+    The log loss chooses the best step. Each operation here is rounded as IEEE 754 prescribes.
+    """
+    fractions, exponents = np.frexp(values)
+    is_low = fractions < math.sqrt(0.5)
+    fractions, exponents = np.where(is_low, 2 * fractions, fractions), exponents - is_low
+    ratios = (fractions - 1) / (fractions + 1)  # log(x) is 2 atanh of it, and it is below 0.18
+    series = np.zeros_like(ratios)
+    for denominator in range(23, 0, -2):
+        series = series * (ratios * ratios) + 1 / denominator
+    return np.where(values > 0, 2 * ratios * series + exponents * _LOG_2, -math.inf)
+
+
 class ScoreHistogram:
     """The total weight of each class at each distinct probability."""
 
@@ -177,9 +193,10 @@ class ScoreHistogram:
         false_rates, true_rates = self._compute_rates()
         has_both_classes = false_rates.size > 0
         areas = np.diff(false_rates) * (true_rates[1:] + true_rates[:-1]) / 2
+        log_likelihoods = positives * _compute_logs(p) + negatives * _compute_logs(1 - p)
         return Scores(
             auc=math.fsum(areas) if has_both_classes else None,
-            log_loss=-math.fsum(positives * np.log(p) + negatives * np.log1p(-p)) / total,
+            log_loss=-math.fsum(log_likelihoods) / total,
             brier_score=math.fsum(positives * (1 - p) ** 2 + negatives * p**2) / total,
             ks_statistic=float(abs(true_rates - false_rates).max()) if has_both_classes else None,
             row_count=self.row_count,

@@ -28,13 +28,15 @@ from exactring.errors import ExactringError, InputError
 from exactring.ingest.lineage import hash_sources
 from exactring.job.arrays import Batch
 from exactring.job.spec import Job
-from exactring.object_store import StoreUnavailableError, parse_path
+from exactring.object_store import parse_path
+from exactring.object_store.transient_errors import is_transient_error
 from exactring.saved_state.sources import ClusterSource
 from exactring.scoring.loaded_model import require_dataset_hash
 from exactring.scoring.saved_model import evaluate_batches, load_model, read_targets
 from exactring.storage.blob_store import write_verified
 from exactring.storage.referenced_blobs import list_directory_copies
 from exactring.system.background import start_daemon_call
+from exactring.system.path_probe import call_with_probes
 
 CHECKED_ROW_COUNT = 250_000  # before training starts; the child process reads the rest beside it
 NICENESS_DURING_TRAINING = 19
@@ -46,18 +48,24 @@ def enable_validation(run: RunSettings, run_directory: Path, inputs: Sequence[Pa
     """Return run with inputs. Raises InputError if their first rows cannot be evaluated."""
     require_dataset_hash(run.job)
     if not (run_directory / "history").exists():  # a restarted coordinator must lead at once
-        row_count = 0
         try:
-            with (
-                _open_preprocessing(run, run_directory) as directory,
-                closing(_encode_rows(run.job, directory, inputs)) as batches,
-            ):
-                for batch in batches:
-                    if (row_count := row_count + len(batch.labels)) >= CHECKED_ROW_COUNT:
-                        break
-        except StoreUnavailableError as error:
-            _logger.warning("--validate is read once its object store answers: %s", error)
+            call_with_probes(inputs, partial(_check_first_rows, run, run_directory, inputs))
+        except (ExactringError, OSError) as error:
+            if not is_transient_error(error):
+                raise
+            _logger.warning("--validate is read once it answers: %s", error)
     return dataclasses.replace(run, validation_inputs=tuple(path.absolute() for path in inputs))
+
+
+def _check_first_rows(run: RunSettings, run_directory: Path, inputs: Sequence[Path]) -> None:
+    row_count = 0
+    with (
+        _open_preprocessing(run, run_directory) as directory,
+        closing(_encode_rows(run.job, directory, inputs)) as batches,
+    ):
+        for batch in batches:
+            if (row_count := row_count + len(batch.labels)) >= CHECKED_ROW_COUNT:
+                break
 
 
 @contextmanager

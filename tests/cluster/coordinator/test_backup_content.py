@@ -215,7 +215,7 @@ def test_a_damaged_first_event_does_not_prevent_the_backup(tmp_path, line):
 
 @pytest.mark.parametrize("number", [errno.ENOTCONN, errno.ESTALE, errno.EIO, errno.EACCES])
 def test_an_outage_of_the_mount_does_not_prevent_a_start(backup, monkeypatch, caplog, number):
-    def raise_error(*_):
+    def raise_error(*_, **__):
         raise OSError(number, os.strerror(number))
 
     job = BackupStore(backup).read_history().job

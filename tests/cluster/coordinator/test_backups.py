@@ -62,7 +62,8 @@ def backup(directory, tmp_path):
 def test_a_backup_keeps_two_steps_and_the_archives(backup):
     steps = [int(name[5:]) for name in list_files(backup / "checkpoints")]
     assert steps == [8, 16, 20, 24, 30]
-    assert len(list_files(backup / "manifests")) == len(list_files(backup / "ledgers")) == 2
+    assert [int(name[5:14]) for name in list_files(backup / "manifests")] == [20, 20, 30, 30]
+    assert len(list_files(backup / "ledgers")) == 2
 
 
 def test_a_new_run_resumes_from_a_backup_with_the_same_ledger(directory, backup, tmp_path):
@@ -99,8 +100,8 @@ def test_a_run_that_resumes_a_bundle_keeps_its_archives(backup, tmp_path):
 )
 @pytest.mark.parametrize("is_deleted", [False, True])
 def test_an_incomplete_backup_gives_way_to_the_previous_one(backup, pattern, is_deleted):
-    path = next(backup.glob(pattern))
-    path.unlink() if is_deleted else path.write_bytes(path.read_bytes()[:-9])
+    for path in list(backup.glob(pattern))[: 2 if pattern.startswith("manifests") else 1]:
+        path.unlink() if is_deleted else path.write_bytes(path.read_bytes()[:-9])
     assert BackupStore(backup).read_history().record.step == 20
     shutil.rmtree(backup / "ledgers")
     with pytest.raises(MismatchError, match="is damaged"):
@@ -132,7 +133,8 @@ def test_altered_shards_are_not_trained_on(backup, tmp_path):
 
 def test_a_late_writer_does_not_replace_a_newer_backup(backup, tmp_path):
     old = shutil.copytree(backup, tmp_path / "old")
-    next(old.glob("manifests/*30-*")).unlink()
+    for path in old.glob("manifests/*30-*"):
+        path.unlink()
     store, history = BackupStore(backup), BackupStore(old).read_history()
     store.write_manifest(history, ())
     store.delete_old_steps(history.record.step, ())

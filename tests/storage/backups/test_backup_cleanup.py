@@ -111,9 +111,10 @@ def test_a_failed_upload_keeps_the_same_step_of_an_earlier_leader(train_until, t
 def write_delayed_manifest(train_until, tmp_path):
     """Leave step 10 without its manifest, and return a function that writes it."""
     train_until(10)
-    [path] = tmp_path.glob("backup/manifests/step-*10-*")
+    path, copy_path = sorted(tmp_path.glob("backup/manifests/step-*10-*"))
     content = path.read_bytes()
     path.unlink()
+    copy_path.unlink()
     return lambda: path.write_bytes(content)
 
 

@@ -2,7 +2,7 @@
 
 import asyncio
 import time
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Sequence
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
@@ -11,12 +11,14 @@ from typing import TypeVar
 from exactring.cluster import protocol
 from exactring.cluster.control.copies.external_checkpoints import ExternalCheckpoint
 from exactring.cluster.control.leader import Leader
+from exactring.cluster.coordinator.backup_check import build_expected_backup, find_backup_problem
 from exactring.cluster.coordinator.blobs import CoordinatorBlobs, has_all_values
 from exactring.cluster.coordinator.checkpoint_upload import CheckpointUpload, SendToWorker
 from exactring.cluster.coordinator.ledger_check import LedgerCheck
 from exactring.cluster.coordinator.storage import EventLog
 from exactring.cluster.coordinator.store_probe import StoreProbe
 from exactring.cluster.settings import CoordinatorSettings
+from exactring.cluster.validation_log import decode_results, select_results
 from exactring.errors import ExactringError
 from exactring.job.layout import STATE_BYTES_PER_VALUE, Layout
 from exactring.object_store import RequestRefusedError, StoreUnavailableError
@@ -29,6 +31,7 @@ from exactring.storage.backups.shards import (
 from exactring.storage.backups.store import BackupStore
 from exactring.storage.backups.upload_owner import UploadOwner
 from exactring.storage.commit_record import CheckpointId, CommitRecord, History
+from exactring.storage.directories.blobs import is_media_error
 from exactring.system import failpoints
 from exactring.system.background import start_daemon_call
 
@@ -56,6 +59,7 @@ class BackupWriter:
         self._owner = UploadOwner(settings.run_directory)
         self._upload: CheckpointUpload | None = None
         self._has_finished_attempt = False  # the last one, as far as its manifest
+        self._is_durable = False  # each file that this writer may find has been synced
         self._blobs = CoordinatorBlobs(settings)
         self._uploaded_head: CheckpointId | None = None
         # Since the last manifest: the uploaded steps, and those whose manifest may be in flight.
@@ -88,9 +92,10 @@ class BackupWriter:
         intact = (item for item in listing if item.id not in self._damaged)
         self._leader.external_checkpoints.set_backup_listing(intact)
 
-    async def write_backup(self) -> CommitRecord:
-        """Return a published record whose step and archives the backup has, checked by content."""
+    async def write_backup(self, result_lines: Sequence[bytes]) -> CommitRecord:
+        """Return a published record that the backup has, with result_lines, durably."""
         store, start_s, job = self._store, time.monotonic(), self._get_history().job
+        was_durable, self._is_durable = self._is_durable, False
         newest = await _call_in_thread(lambda: store.claim_directory(job))
         if not self._has_finished_attempt:
             await self._delete_abandoned_uploads()
@@ -112,11 +117,17 @@ class BackupWriter:
         # hash, and follow it.
         new_archives = [item for item in record.archives if item not in stored_archives]
         problems = await self._upload_archives(history, new_archives)
+        # A process without --validate copies the results of its predecessors too.
+        logged_lines = _list_own_lines(await self._read_events(), history)
+        result_lines = _list_own_lines(b"".join(result_lines), history)
+        await self._write_results({*logged_lines, *result_lines})
         is_written = await self._write_metadata(
             history, [item for item in archives.values() if item.step <= record.step]
         )
         if not await self._has_checkpoint(head, is_head=True):
             raise ExactringError(f"the upload of step {head.step} was cancelled or is damaged")
+        if not was_durable:
+            await _call_in_thread(store.sync_files)
         self._has_finished_attempt, self._uploaded_steps, self._pending_steps = True, set(), set()
         await self._delete_steps(store.delete_old_steps, record.step, archives)
         old_archives = [item for item in record.archives if item in stored_archives]
@@ -125,6 +136,10 @@ class BackupWriter:
         if problems:
             cause = next(iter(problems.values()))
             raise ExactringError(f"the backup lacks {len(problems)} archives: {cause}")
+        expected = build_expected_backup(record, result_lines, history.entries)
+        if problem := await _call_in_thread(lambda: find_backup_problem(store, expected)):
+            raise ExactringError(f"{store.directory} differs from what was written: {problem}")
+        self._is_durable = True
         if had_problems or is_written or byte_count:
             duration_s = time.monotonic() - start_s
             fields = {"step": record.step, "byte_count": byte_count, "duration_s": duration_s}
@@ -133,20 +148,30 @@ class BackupWriter:
 
     async def check_backup(self, record: CommitRecord) -> None:
         """Raise ExactringError unless an earlier term has backed up record, and that is intact."""
-        store = self._store
-        newest = await _call_in_thread(lambda: next(store.read_manifests(), None))
-        if newest and _includes_record(newest.record, record):
-            stored, job = newest.record, newest.job
-            if (
-                await _call_in_thread(lambda: store.is_intact(newest))
-                and all([await self._has_checkpoint(item) for item in record.archives])
-                and not await _call_in_thread(lambda: store.find_missing_blob(stored, job))
-            ):
-                return
-        raise ExactringError(
-            f"{store.directory} has no complete backup of step {record.head_step}, and too few "
-            "machines are connected to write one"
-        )
+        store, expected = self._store, build_expected_backup(record)
+        if problem := await _call_in_thread(lambda: find_backup_problem(store, expected)):
+            raise ExactringError(
+                f"{store.directory} has no complete backup of step {record.head_step}, and too few "
+                f"machines are connected to write one: {problem}"
+            )
+        await _call_in_thread(store.sync_files)
+
+    async def _write_results(self, result_lines: Collection[bytes]) -> None:
+        try:
+            if await _call_in_thread(lambda: self._store.write_results(result_lines)):
+                await self._write_events()  # they name the rows
+        except (OSError, ExactringError) as error:
+            cause = str(error) or repr(error)
+            raise ExactringError(f"cannot write the validation results: {cause}") from error
+
+    async def _read_events(self) -> bytes:
+        with suppress(OSError):  # the run does not depend on its event log
+            return await self._event_log.read_lines()
+        return b""
+
+    async def _write_events(self) -> None:
+        events = await self._read_events()
+        await _call_in_thread(lambda: self._store.write_events(events))
 
     async def _delete_abandoned_uploads(self) -> None:
         history = self._get_history()
@@ -186,10 +211,7 @@ class BackupWriter:
                 return False
         if not await self._ledger_check.check_entries(history):
             raise ExactringError("the ledger in the coordinator's memory is damaged")
-        events = b""
-        with suppress(OSError):  # the run does not depend on its event log
-            events = await self._event_log.read_lines()
-        await _call_in_thread(lambda: store.write_events(events))
+        await self._write_events()
         await _call_in_thread(lambda: failpoints.hit("backup.before_manifest"))
         self._pending_steps.add(record.step)
         try:
@@ -280,19 +302,25 @@ def _list_checkpoints(
     """Return those that have had all their files. Workers check each chunk that they load."""
     records, shards = [item.record for item in store.read_manifests()], store.checkpoints
     chain_hashes = {record.checkpoints[-1]: record.chain_hash for record in records}
-    return [
-        ExternalCheckpoint(item, manifest, str(shards.directory), chain_hashes.get(item))
-        for item in {item for record in records for item in record.checkpoints}
-        if (manifest := known.get(item) or shards.read_manifest(item))
-    ]
+    listing = []
+    for item in {item for record in records for item in record.checkpoints}:
+        try:
+            if manifest := known.get(item) or shards.read_manifest(item):
+                directory = str(shards.directory)
+                listing.append(
+                    ExternalCheckpoint(item, manifest, directory, chain_hashes.get(item))
+                )
+        except OSError as error:
+            if not is_media_error(error):
+                raise
+    return listing
 
 
-def _includes_record(stored: CommitRecord, record: CommitRecord) -> bool:
-    return (
-        stored.step >= record.head_step
-        and stored.job_hashes[-1] == record.job_hashes[-1]
-        and stored.file_hashes == record.file_hashes
-    )
+def _list_own_lines(event_log: bytes, history: History) -> list[bytes]:
+    """Return the results that a reader of history would choose its best step by."""
+    results = decode_results(event_log)
+    entries = history.entries[: history.record.step + 1] if results else []
+    return list(select_results(results, entries))
 
 
 def _check_head(history: History, newest: CommitRecord | None) -> None:

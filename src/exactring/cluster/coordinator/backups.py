@@ -19,7 +19,7 @@ from exactring.cluster.coordinator.storage import EventLog
 from exactring.cluster.settings import CoordinatorSettings, RunSettings
 from exactring.cluster.status import Status
 from exactring.errors import ExactringError, InputError
-from exactring.object_store import RequestRefusedError, StoreUnavailableError, parse_path
+from exactring.object_store import RequestRefusedError, S3Path, StoreUnavailableError, parse_path
 from exactring.object_store.client import PreconditionError
 from exactring.object_store.transient_errors import is_transient_error
 from exactring.storage.backups.store import BackupStore, describe_content
@@ -28,7 +28,6 @@ from exactring.system.background import start_daemon_call
 
 FIRST_RETRY_DELAY_S, MAX_RETRY_DELAY_S = 0.5, 15.0
 SAVE_GAP_MARGIN = 1.5  # the next save is expected within this many times the last gap
-RECORD_READ_TIMEOUT_S = 2.0  # half of the lease
 START_CHECK_TIMEOUT_S = 3.0
 MIN_RECHECK_INTERVAL_S = 1.0  # of a backup that has the saved step
 FINAL_RETRY_TIMEOUT_FACTOR = 6  # failure timeouts, from the first failure of the last backup
@@ -45,7 +44,7 @@ def check_backup_path(run: RunSettings) -> None:
     store, may_be_outdated = BackupStore(path), not run.expected_machines  # a follower's job file
 
     def claim_directory() -> None:
-        newest = store.claim_directory(run.job, may_be_outdated)
+        newest = store.claim_directory(run.job, may_be_outdated, is_leader=False)
         if newest and not (may_be_outdated or run.expected_ledger or run.is_restored):
             store.check_job_values(newest, run.lineage)
 
@@ -62,26 +61,11 @@ def check_backup_path(run: RunSettings) -> None:
         _logger.warning("--backup %s does not answer; the job starts without it", path)
 
 
-async def read_backup_record(run: RunSettings) -> CommitRecord | None:
-    """Return the newest record of the job in the backup, unless that does not answer in time."""
-    if (path := get_backup_path(run)) is None or run.expected_machines:  # `train` has all disks
-        return None
-    settings_hash = run.hash_settings()
-
-    def find_record() -> CommitRecord | None:
-        records = (manifest.record for manifest in BackupStore(path).read_manifests())
-        return next((item for item in records if item.settings_hash == settings_hash), None)
-
-    try:
-        future = asyncio.wrap_future(start_daemon_call(find_record, "backup"))
-        return await asyncio.wait_for(future, RECORD_READ_TIMEOUT_S)
-    except (OSError, ExactringError):
-        return None
-
-
 def get_backup_path(run: RunSettings) -> Path | None:
     """Return an absolute path, because workers have other working directories."""
-    return run.options.backup_path and parse_path(run.options.backup_path).resolve()
+    path = run.options.backup_path and parse_path(run.options.backup_path)
+    # load_run_settings has resolved a local one, with a timeout.
+    return path.resolve() if isinstance(path, S3Path) else path and path.absolute()
 
 
 class BackupScheduler:
@@ -173,7 +157,10 @@ class BackupScheduler:
 
     def _covers_published(self, content: object) -> bool:
         record = self._get_record()
-        return self._writer is None or record is None or describe_content(record) == content
+        return self._writer is None or record is None or self._describe_content(record) == content
+
+    def _describe_content(self, record: CommitRecord) -> object:
+        return describe_content(record), self._event_log.result_lines
 
     def _get_record(self) -> CommitRecord | None:
         """Return what the backup must have. A stop may come before the term has published."""
@@ -228,7 +215,7 @@ class BackupScheduler:
             record, start_s = self._get_record(), time.monotonic()
             if record is None or not (self._leader.published or self._leader.is_done):
                 continue
-            content = describe_content(record)
+            content = self._describe_content(record)
             if self._problem and self._leader.get_status(False).state == "recovering":
                 # New machines restore an ended job, so its last backup gets its time again.
                 self._final_content, self._final_deadline_s = None, math.inf
@@ -270,9 +257,10 @@ class BackupScheduler:
             self._send_deferred_messages()
 
     async def _try_backup(self, writer: BackupWriter, record: CommitRecord) -> bool:
+        result_lines = self._event_log.result_lines
         try:
             if self._leader.published:
-                record = await writer.probe.run_attempt(writer.write_backup)
+                record = await writer.probe.run_attempt(partial(writer.write_backup, result_lines))
             else:
                 await writer.probe.run_attempt(partial(writer.check_backup, record))
         except Exception as error:
@@ -284,5 +272,5 @@ class BackupScheduler:
         finally:
             self._has_attempted.set()
         self._step, self._problem, self._final_deadline_s = record.step, None, math.inf
-        self._stored_content, self._may_compare = describe_content(record), True
+        self._stored_content, self._may_compare = (describe_content(record), result_lines), True
         return True

@@ -2,18 +2,35 @@
 
 import asyncio
 import time
+from collections.abc import Callable
+from functools import partial
+from pathlib import Path
 from subprocess import PIPE
-from typing import NoReturn
+from typing import NoReturn, TypeVar
 
+from exactring.cluster.coordinator.child_calls import call_child, end_child
 from exactring.cluster.coordinator.storage import EventLog
 from exactring.cluster.processes import start_module
 from exactring.cluster.settings import BundleOutput, CoordinatorSettings
 from exactring.datasets.bundle_files import CHECKSUMS_NAME
 from exactring.errors import ExactringError, IncompleteCopyError
+from exactring.object_store import S3Path
+from exactring.storage.content_checks import read_file_version
 from exactring.system.background import start_daemon_call
+from exactring.system.files import find_file, walk_files
+from exactring.system.path_probe import call_with_probes
 
 EXPORT_MODULE = "exactring.audit.final_export"
 EXPORT_ATTEMPT_COUNT = 3
+IDLE_TIMEOUT_S = 300.0  # in which the child neither computes nor writes, as in one fsync
+
+Result = TypeVar("Result")
+
+
+def read_bundle_versions(directory: Path) -> dict[Path, object]:
+    """The result changes if a file is written, added or removed."""
+    paths = directory.rglob("*") if isinstance(directory, S3Path) else walk_files(directory)
+    return {path: read_file_version(path) for path in paths if not path.is_dir()}
 
 
 class BundleExporter:
@@ -28,9 +45,7 @@ class BundleExporter:
         checksums_path = output.directory / CHECKSUMS_NAME
         while True:
             try:
-                has_bundle = await asyncio.wrap_future(
-                    start_daemon_call(checksums_path.is_file, "output")
-                )
+                has_bundle = await _call_on_output(output, partial(find_file, checksums_path))
                 break
             except (ExactringError, OSError):
                 await asyncio.sleep(self._settings.run.options.failure_timeout_s)
@@ -41,13 +56,28 @@ class BundleExporter:
         while True:  # the end of this task would end the coordinator
             await asyncio.Event().wait()
 
+    async def confirm_bundle(self) -> bool:
+        """Return whether the bundle is as it was verified. If not, an export is pending again."""
+        output = self._settings.output
+        assert output is not None
+        try:
+            self.is_pending = await _read_versions(output) != output.verified_versions
+        except (ExactringError, OSError):
+            self.is_pending = True
+        return not self.is_pending
+
     async def attempt_export(self) -> None:
         """Raises IncompleteCopyError once no further attempt is left."""
         output, start_s = self._settings.output, time.monotonic()
         assert output is not None
         self._has_started = True
         self._event_log.append("export_started", {})
-        exit_code, message = await self._run_child(output)
+        try:
+            exit_code, message = await self._run_child(output)
+            output.verified_versions.clear()
+            output.verified_versions.update(await _read_versions(output) if exit_code == 0 else {})
+        except (ExactringError, OSError) as error:
+            exit_code, message = ExactringError.exit_code, str(error)
         if exit_code == 0:
             self.is_pending = False
             fields = {"bundle_hash": message, "duration_s": time.monotonic() - start_s}
@@ -66,12 +96,19 @@ class BundleExporter:
     async def _run_child(self, output: BundleOutput) -> tuple[int, str]:
         arguments = [self._url, str(output.directory), str(self._settings.credentials or "")]
         arguments += ["validates"] if self._settings.run.validation_inputs else []
+        process = start_module(EXPORT_MODULE, arguments, stdin=PIPE, stdout=PIPE)
         try:
-            process = start_module(EXPORT_MODULE, arguments, stdin=PIPE, stdout=PIPE)
-        except OSError as error:
-            return ExactringError.exit_code, str(error)
-        try:
-            result, _ = await asyncio.to_thread(process.communicate, output.signing_key)
+            communicate = partial(process.communicate, output.signing_key)
+            result, _ = await call_child(process, communicate, [output.directory], IDLE_TIMEOUT_S)
         finally:
-            process.kill()
+            end_child(process)
         return process.returncode, result.decode(errors="replace")
+
+
+async def _read_versions(output: BundleOutput) -> dict[Path, object]:
+    return await _call_on_output(output, partial(read_bundle_versions, output.directory))
+
+
+async def _call_on_output(output: BundleOutput, call: Callable[[], Result]) -> Result:
+    probed_call = partial(call_with_probes, [output.directory], call)
+    return await asyncio.wrap_future(start_daemon_call(probed_call, "output"))

@@ -45,6 +45,11 @@ class DoneDelivery:
             elif message is not None:
                 self._heard_at_s[worker_id] = now_s
 
+    def exempt_worker(self, connection_id: int) -> None:
+        """The worker gets no Done, so it need not acknowledge one."""
+        if worker_id := self._worker_ids.get(connection_id):
+            self._heard_at_s.pop(worker_id, None)
+
     def remove_connection(self, connection_id: int) -> None:
         self._worker_ids.pop(connection_id, None)
 

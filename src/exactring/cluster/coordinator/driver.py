@@ -103,7 +103,7 @@ class LeaderDriver:
 
     @property
     def has_complete_backup(self) -> bool:
-        return self._backups.is_complete and self._validator.backup.is_complete
+        return self._backups.is_complete
 
     def get_status(self, is_confirmed: bool, answers_stop: bool = False) -> Status:
         status = self._backups.extend_status(self.leader.get_status(is_confirmed), answers_stop)
@@ -126,6 +126,9 @@ class LeaderDriver:
             # The Leader's state is now suspect, and a new term rebuilds it from the machines.
             _logger.exception("the leader failed on a %s event", type(event).__name__)
             self._abort_term(f"internal error: {error!r}")
+
+    def request_backup_comparison(self) -> None:
+        self._backups.request_comparison()
 
     def release_done(self) -> None:
         deferred, self._deferred_done = self._deferred_done or {}, None

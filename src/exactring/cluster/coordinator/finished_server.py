@@ -6,17 +6,20 @@ Its predecessor may have died between the export and Done, so it still tells the
 import asyncio
 import itertools
 import socket
+from collections import Counter
+from collections.abc import Callable
 from contextlib import AsyncExitStack
 from functools import partial
 
 import msgspec
-from aiohttp import web
+from aiohttp import hdrs, web
 
 from exactring.cluster import protocol
+from exactring.cluster.coordinator import metrics
 from exactring.cluster.coordinator.access import build_access_middleware
 from exactring.cluster.coordinator.done_delivery import DoneDelivery
 from exactring.cluster.coordinator.driver import HELLO_TIMEOUT_FACTOR
-from exactring.cluster.coordinator.http_api import get_health
+from exactring.cluster.coordinator.http_api import JSON_LINES_TYPE, get_health, parse_step
 from exactring.cluster.coordinator.server import (
     collect_stop_signals,
     open_coordinator,
@@ -25,40 +28,98 @@ from exactring.cluster.coordinator.server import (
 from exactring.cluster.coordinator.worker_connection import WorkerConnection
 from exactring.cluster.settings import CoordinatorSettings
 from exactring.cluster.status import Status
+from exactring.errors import ExactringError
+from exactring.system.background import start_daemon_call
+
+ReadLedger = Callable[[int], bytes]  # from a step on
 
 
 def announce_finished_job(
-    settings: CoordinatorSettings, status: Status, advertised_host: str | None
+    settings: CoordinatorSettings,
+    status: Status,
+    read_ledger: ReadLedger,
+    advertised_host: str | None,
 ) -> None:
-    """Return once the workers that are waiting for a coordinator have acknowledged the end."""
+    """Return once the job's workers that wait for a coordinator have acknowledged the end."""
     with open_coordinator(settings, advertised_host, None) as (listener, *_):
-        asyncio.run(_serve_workers(settings, status, listener))
+        asyncio.run(_serve_workers(settings, status, read_ledger, listener))
 
 
 async def _serve_workers(
-    settings: CoordinatorSettings, status: Status, listener: socket.socket
+    settings: CoordinatorSettings, status: Status, read_ledger: ReadLedger, listener: socket.socket
 ) -> None:
     timeout_s, stop_signals = settings.run.options.failure_timeout_s, collect_stop_signals()
     connections: dict[int, WorkerConnection] = {}
     ids = itertools.count()
-    delivery = DoneDelivery(
-        timeout_s, lambda key, done: connections[key].send(protocol.encode_message(done))
-    )
+    released_ids: set[int] = set()
+    probe = protocol.encode_message(protocol.Probe())
+    delivery = DoneDelivery(timeout_s, lambda key, _: connections[key].send(probe))
+
+    def handle_message(key: int, message: protocol.WorkerMessage | None) -> None:
+        """The machine may have taken up the next job, whose coordinator is down."""
+        delivery.observe_message(key, message)
+        if isinstance(message, protocol.MachineState) and _is_of_job(message, settings, status):
+            released_ids.add(key)
+            connections[key].send(protocol.encode_message(protocol.Done(0)))
+        elif isinstance(message, protocol.MachineState | protocol.DiskFailed):
+            delivery.exempt_worker(key)
 
     async def serve_worker(request: web.Request) -> web.StreamResponse:
         connections[key := next(ids)] = WorkerConnection(HELLO_TIMEOUT_FACTOR * timeout_s)
-        return await connections[key].serve(request, partial(delivery.observe_message, key))
+        try:
+            return await connections[key].serve(request, partial(handle_message, key))
+        finally:
+            delivery.remove_connection(key)
 
+    async with AsyncExitStack() as stack:
+        application = _build_application(settings, status, read_ledger)
+        application.router.add_get(protocol.WORKER_PATH, serve_worker)
+        application.router.add_route("*", "/v1/{route:.+}", _refuse_request)
+        await start_site(stack, application, settings, listener)
+        await delivery.deliver_done(protocol.Done(0), lambda: bool(stop_signals))
+        for key, connection in connections.items():
+            if key in released_ids:
+                connection.send(protocol.encode_message(protocol.CoordinatorExiting()))
+            connection.close()
+
+
+def _is_of_job(state: protocol.MachineState, settings: CoordinatorSettings, status: Status) -> bool:
+    """A machine without a run waits for any job."""
+    if (record := state.record) is not None:
+        return record.job_hashes[-1] == status.job_hash or record.public_run_id == status.run_id
+    return state.settings_hash in (None, settings.run.hash_settings())
+
+
+def _build_application(
+    settings: CoordinatorSettings, status: Status, read_ledger: ReadLedger
+) -> web.Application:
     async def get_status(_: web.Request) -> web.Response:
         return web.json_response(body=msgspec.json.encode(status))
 
+    async def get_metrics(_: web.Request) -> web.Response:
+        body = metrics.format_metrics(status, Counter())
+        return web.Response(body=body, headers={hdrs.CONTENT_TYPE: metrics.CONTENT_TYPE})
+
+    async def get_ledger(request: web.Request) -> web.Response:
+        read = partial(read_ledger, parse_step(request, "from_step") or 0)
+        try:
+            body = await asyncio.wrap_future(start_daemon_call(read, "output"))
+        except (ExactringError, OSError) as error:
+            raise web.HTTPServiceUnavailable(text=str(error)) from error
+        return web.Response(body=body, content_type=JSON_LINES_TYPE)
+
     application = web.Application(middlewares=[build_access_middleware(settings)])
-    application.router.add_get("/healthz", get_health)
-    application.router.add_get("/v1/status", get_status)
-    application.router.add_get(protocol.WORKER_PATH, serve_worker)
-    async with AsyncExitStack() as stack:
-        await start_site(stack, application, settings, listener)
-        await delivery.deliver_done(protocol.Done(0), lambda: bool(stop_signals))
-        for connection in connections.values():
-            connection.send(protocol.encode_message(protocol.CoordinatorExiting()))
-            connection.close()
+    application.add_routes(
+        [
+            web.get("/healthz", get_health),
+            web.get("/v1/status", get_status),
+            web.post("/v1/stop", get_status),
+            web.get("/metrics", get_metrics),
+            web.get("/v1/ledger", get_ledger),
+        ]
+    )
+    return application
+
+
+async def _refuse_request(_: web.Request) -> web.Response:
+    raise web.HTTPServiceUnavailable(text="the job has finished; read its bundle at --output")

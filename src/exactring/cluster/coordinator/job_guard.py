@@ -2,8 +2,8 @@
 
 import asyncio
 import logging
-from collections.abc import Callable
-from contextlib import suppress
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
 
 import msgspec
 
@@ -20,6 +20,7 @@ from exactring.job.hashes import hash_job
 from exactring.job.revision import describe_refusal, find_revision_problem
 from exactring.job.spec import Job
 from exactring.storage.commit_record import CommitRecord, hash_content
+from exactring.storage.directories.blobs import is_media_error
 from exactring.storage.directories.history import HistoryStore
 from exactring.system.decoding import DECODE_ERRORS
 from exactring.system.files import write_durably
@@ -41,14 +42,26 @@ class Revision(msgspec.Struct, frozen=True):
 def find_directory_problem(settings: CoordinatorSettings) -> Status | None:
     """Return a refusal if the run directory has led or followed a run with other settings."""
     directory = settings.run_directory
-    mirror = HistoryStore(directory).read_history(is_published=True, is_head_only=True)
-    job = mirror.job if mirror else None
-    with suppress(FileNotFoundError, *DECODE_ERRORS):
+    job = None
+    with _ignore_media_error():
+        mirror = HistoryStore(directory).read_history(is_published=True, is_head_only=True)
+        job = mirror.job if mirror else None
+    with _ignore_media_error(), suppress(FileNotFoundError, *DECODE_ERRORS):
         followed = msgspec.json.decode((directory / FOLLOWED_JOB_FILE).read_bytes(), type=Revision)
         if hash_job(followed.job) == followed.record.job_hashes[-1]:
             job = job or followed.job
     problem = find_foreign_run_problem(settings.run, job, None)
     return _build_refusal(problem) if problem else None
+
+
+@contextmanager
+def _ignore_media_error() -> Iterator[None]:
+    """A bad sector counts as other damage does. The store's record names the job too."""
+    try:
+        yield
+    except OSError as error:
+        if not is_media_error(error):
+            raise
 
 
 class JobGuard:

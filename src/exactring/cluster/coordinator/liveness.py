@@ -40,6 +40,14 @@ def monitor_liveness(settings: CoordinatorSettings, listener: socket.socket) -> 
         yield
 
 
+def find_local_address(settings: CoordinatorSettings, listener: socket.socket) -> tuple[str, str]:
+    """Return the host and port for a child process. The advertised name may not work here."""
+    flags = socket.NI_NUMERICHOST | socket.NI_NUMERICSERV
+    host, port = socket.getnameinfo(listener.getsockname(), flags)
+    # A wildcard of either family includes IPv4, and ::1 may not exist.
+    return "127.0.0.1" if is_wildcard(host) and settings.host in ("::", "0.0.0.0") else host, port
+
+
 def _install_signal_handlers(stack: ExitStack) -> None:
     previous_handler = signal.signal(monitor.PROBE_SIGNAL, lambda *_: None)
     stack.callback(signal.signal, monitor.PROBE_SIGNAL, previous_handler)
@@ -54,10 +62,7 @@ def _start_monitor(
     stack: ExitStack, settings: CoordinatorSettings, listener: socket.socket
 ) -> socket.socket:
     """Return the socket for the heartbeats."""
-    flags = socket.NI_NUMERICHOST | socket.NI_NUMERICSERV
-    host, port = socket.getnameinfo(listener.getsockname(), flags)
-    if is_wildcard(host) and settings.host == "::":  # it includes IPv4, and ::1 may not exist
-        host = "127.0.0.1"
+    host, port = find_local_address(settings, listener)
     timeout_s = BLOCKED_LOOP_TIMEOUT_FACTOR * settings.run.options.failure_timeout_s
     timeout_s = max(MIN_STALL_TIMEOUT_S, timeout_s)
     arguments = host, port, f"{timeout_s:g}", str(settings.credentials or "")

@@ -23,7 +23,7 @@ from exactring.cluster.coordinator.http_api import HttpApi
 from exactring.cluster.coordinator.job_guard import JobGuard, find_directory_problem
 from exactring.cluster.coordinator.job_inputs import store_job_inputs
 from exactring.cluster.coordinator.leader_probe import LeaderProbe
-from exactring.cluster.coordinator.liveness import monitor_liveness
+from exactring.cluster.coordinator.liveness import find_local_address, monitor_liveness
 from exactring.cluster.coordinator.storage import CoordinatorStorage, EventLog
 from exactring.cluster.network.addresses import choose_advertised_host, format_url, open_listener
 from exactring.cluster.network.credentials import check_listen_host, load_http_server_context
@@ -157,7 +157,9 @@ async def _serve_requests(
         listener.listen(LISTEN_BACKLOG)
         stack.enter_context(monitor_liveness(settings, listener))
         tasks = [election, asyncio.create_task(_wait_for_stop(candidate, stop_signals))]
-        exporter = BundleExporter(settings, storage.store.url, event_log)
+        host, port = find_local_address(settings, listener)
+        candidate.validator.url = local_url = format_url(host, int(port), tls is not None)
+        exporter = BundleExporter(settings, local_url, event_log)
         job_end = _wait_for_end(settings, candidate, storage, exporter, stop_signals)
         tasks.append(asyncio.create_task(job_end))
         if settings.output is not None and settings.output.is_written:
@@ -165,8 +167,7 @@ async def _serve_requests(
         elif settings.output is not None:
             tasks.append(asyncio.create_task(exporter.wait_for_earlier_bundle(settings.output)))
         if settings.run.validation_inputs:
-            for run_loop in (candidate.validator.run, candidate.validator.back_up_results):
-                tasks.append(asyncio.create_task(run_loop(lambda: candidate.driver)))
+            tasks.append(asyncio.create_task(candidate.validator.run(lambda: candidate.driver)))
         if settings.store_url is not None:
             tasks.append(asyncio.create_task(guard.wait_for_refusal()))
             tasks.append(asyncio.create_task(probe.probe_leader()))
@@ -211,7 +212,7 @@ async def _wait_for_end(
     stop_signals: list[int],
 ) -> Status:
     """Return the final status if the end of the job is also the end of this process."""
-    reported_term_id = None
+    reported_term_id = confirmed_term_id = None
     while True:
         await asyncio.sleep(TICK_INTERVAL_S)
         driver = candidate.driver
@@ -221,6 +222,7 @@ async def _wait_for_end(
         if exporter.is_pending and _has_finished(driver):  # beside the last copies and backup
             if driver.has_workers:  # else it could only fail
                 await exporter.attempt_export()
+                driver.request_backup_comparison()  # the last one may be as old as the export
             continue
         exporter.failure_count = 0  # after a recovery, earlier failures predict nothing
         if not driver.is_done or candidate.validator.is_pending(driver.leader):
@@ -232,6 +234,10 @@ async def _wait_for_end(
         has_bundle = settings.output is not None and status.state == "finished"
         if settings.exit_when_done and has_bundle and status.backup_error is not None:
             check_final_status(status)  # raises before Done: the next start needs the workers
+        if has_bundle and confirmed_term_id != driver.term_id:
+            if not await exporter.confirm_bundle() or driver.has_ended:
+                continue
+            confirmed_term_id = driver.term_id
         if settings.exit_when_done and _is_stop_unpublished(settings.run, driver, status):
             status = driver.get_status(await _confirm_head(driver))
             if driver.has_ended or not driver.is_done:

@@ -5,7 +5,7 @@ import logging
 import os
 import time
 from collections import Counter
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
@@ -26,6 +26,7 @@ from exactring.cluster.store.election import (
     RECORD_KEY,
     ControlStore,
 )
+from exactring.cluster.validation_log import VALIDATION_EVENT, encode_result
 from exactring.job.hashes import hash_job
 from exactring.storage.checksummed_json import decode_value, encode_value
 from exactring.storage.commit_record import CommitRecord, History, Natural
@@ -39,6 +40,7 @@ from exactring.system.files import open_output, sync_directory, sync_file
 from exactring.system.locks import DirectoryLock
 
 RETRY_INTERVAL_S = 0.1
+UNREADABLE_SUFFIX = ".unreadable"
 # For each kind of event. A burst has room for two events of each of 1,000 machines.
 BURST_EVENT_COUNT = 2000
 EVENTS_PER_SECOND = 1.0
@@ -204,10 +206,17 @@ def _find_damage(history: History, checks_chain: bool) -> str | None:
 
 
 class EventLog:
-    """Appends to events.jsonl. The run does not depend on it, so a failed write is only logged."""
+    """Appends to events.jsonl. The run does not depend on it, so a failed write is only logged.
+
+    Validation results choose the best step, so they also stay in memory: read_lines has them
+    whatever happens to the file, and store_results writes them again.
+    """
 
     def __init__(self, directory: Path) -> None:
         self.event_counts: Counter[str] = Counter()
+        self.result_lines: tuple[bytes, ...] = ()
+        self._unsynced_lines: set[bytes] = set()  # results whose write has failed
+        self._has_renamed_file = False
         self._directory = directory
         self._thread = ThreadPoolExecutor(1, "events")
         self._is_tail_complete = False
@@ -224,23 +233,73 @@ class EventLog:
         line = msgspec.json.encode({"time": time.time(), "event": event} | fields, enc_hook=str)
         self._thread.submit(self._write_line, line + b"\n", not is_routine)
 
+    def append_result(self, fields: dict[str, object]) -> None:
+        self.event_counts[VALIDATION_EVENT] += 1
+        _logger.info(VALIDATION_EVENT, extra={"fields": fields})
+        self.result_lines += (line := encode_result(time.time(), fields),)
+        self._thread.submit(self._write_line, line, True, is_result=True)
+
+    async def store_results(self) -> None:
+        """Raise OSError unless the file then has result_lines durably."""
+        await asyncio.wrap_future(self._thread.submit(self._store_results, self.result_lines))
+
     async def read_lines(self) -> bytes:
-        return await asyncio.wrap_future(self._thread.submit(read_event_log, self._directory))
+        result_lines = self.result_lines
+        content = await asyncio.wrap_future(self._thread.submit(self._read_file)) or b""
+        return content + b"".join(_list_missing_lines(content, result_lines))
 
     def close(self) -> None:
         self._thread.shutdown()
 
-    def _write_line(self, line: bytes, is_durable: bool) -> None:
+    def _store_results(self, lines: Iterable[bytes]) -> None:
+        self._is_tail_complete = False  # the last line may have lost its end since
         try:
-            with open_output(self._directory / EVENTS_FILE, "ab") as file:
-                if not self._is_tail_complete:  # a crash or a full disk may have cut a line short
-                    os.ftruncate(file.fileno(), len(read_event_log(self._directory)))
-                file.write(line)
-                if is_durable:
-                    sync_file(file)
-            if not self._is_tail_complete:  # the file may be new
-                sync_directory(self._directory)
-            self._is_tail_complete = True
+            content = self._read_file() or b""
+            missing_lines = {*_list_missing_lines(content, lines), *self._unsynced_lines}
+            self._append_lines(b"".join(line for line in lines if line in missing_lines), True)
         except OSError as error:
-            self._is_tail_complete = False
+            raise OSError(
+                error.errno, error.strerror, str(self._directory / EVENTS_FILE)
+            ) from error
+        self._unsynced_lines.clear()
+
+    def _read_file(self) -> bytes | None:
+        """Return None for a file with a bad sector, and set it aside."""
+        for _ in range(2):  # one error may be transient
+            try:
+                return read_event_log(self._directory)
+            except OSError as error:
+                if not is_media_error(error):
+                    raise
+        if not self._has_renamed_file:  # else the disk is at fault, and a new file is no better
+            path = self._directory / EVENTS_FILE
+            _logger.warning("%s is unreadable, and gets the suffix %s", path, UNREADABLE_SUFFIX)
+            path.replace(path.with_name(EVENTS_FILE + UNREADABLE_SUFFIX))
+            self._has_renamed_file, self._is_tail_complete = True, False
+        return None
+
+    def _write_line(self, line: bytes, is_durable: bool, is_result: bool = False) -> None:
+        try:
+            self._append_lines(line, is_durable)
+        except OSError as error:
+            if is_result:
+                self._unsynced_lines.add(line)
             _logger.warning("cannot append to %s: %s", EVENTS_FILE, error)
+
+    def _append_lines(self, lines: bytes, is_durable: bool) -> None:
+        was_tail_complete, self._is_tail_complete = self._is_tail_complete, False
+        # A crash or a full disk may have cut a line short.
+        content = None if was_tail_complete else self._read_file()
+        with open_output(self._directory / EVENTS_FILE, "ab") as file:
+            if content is not None:
+                os.ftruncate(file.fileno(), len(content))
+            file.write(lines)
+            if is_durable:
+                sync_file(file)
+        if not was_tail_complete:  # the file may be new
+            sync_directory(self._directory)
+        self._is_tail_complete = True
+
+
+def _list_missing_lines(content: bytes, lines: Iterable[bytes]) -> list[bytes]:
+    return [line for line in lines if not (content.startswith(line) or b"\n" + line in content)]

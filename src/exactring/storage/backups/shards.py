@@ -278,7 +278,9 @@ def _read_chunk(locations: _Locations, key: tuple[int, bytes]) -> bytes | None:
     try:
         with path.open("rb", buffering=0) as file:
             file.seek(offset)
-            state = file.read(byte_count)
+            state = b""  # before a bad sector, a read is short, and only the next one fails
+            while len(state) < byte_count and (block := file.read(byte_count - len(state))):
+                state += block
     except FileNotFoundError:
         return None
     return state if hash_chunk_state(state) == key[1] else None

@@ -8,6 +8,7 @@ import hashlib
 import itertools
 import logging
 import re
+import secrets
 import time
 from collections.abc import Callable, Collection, Iterator
 from contextlib import suppress
@@ -16,10 +17,12 @@ from typing import Annotated
 
 import msgspec
 
+from exactring.datasets.regular_files import MAX_DOCUMENT_BYTES
 from exactring.errors import ExactringError, InputError, MismatchError
 from exactring.job.hashes import hash_job, hash_job_settings
 from exactring.job.revision import find_revision_problem
 from exactring.job.spec import Job
+from exactring.object_store import S3Path
 from exactring.storage.backups.shards import (
     CHECKPOINTS_NAME,
     MANIFEST_NAME,
@@ -32,6 +35,7 @@ from exactring.storage.backups.shards import (
 )
 from exactring.storage.backups.upload_owner import UploadOwner
 from exactring.storage.blob_store import BlobStore, Copy, open_run_blobs, read_verified
+from exactring.storage.checksummed_json import decode_value, encode_value
 from exactring.storage.commit_record import (
     EMPTY_HASH,
     CheckpointId,
@@ -39,6 +43,7 @@ from exactring.storage.commit_record import (
     Hash,
     History,
 )
+from exactring.storage.directories.blobs import is_media_error
 from exactring.storage.ledger.entry import (
     LedgerEntry,
     decode_entries,
@@ -47,11 +52,14 @@ from exactring.storage.ledger.entry import (
 )
 from exactring.storage.referenced_blobs import list_referenced_blobs
 from exactring.system.decoding import DECODE_ERRORS
+from exactring.system.tree_sync import sync_tree
 
 BACKUP_FORMAT_VERSION = 2  # the records of format 1 name no package
 RETAINED_MANIFEST_COUNT = 2  # a reader may still be loading the older one
+MANIFEST_COPY_COUNT = 2  # so that one damaged file does not move the backup back
 MANIFEST_TIMEOUT_S = 300.0  # after its ledger. A later manifest may find its shards deleted.
 _LEDGERS_NAME, _EVENTS_NAME, _SPARE_BLOBS_NAME = "ledgers", "events", "preprocessing-copies"
+_ADDED_BLOBS_NAME, _WRITER_NAME = "preprocessing-additions", "[0-9a-f]" * 16
 _STEP_NAMES = {  # by directory name; any other name is of the user's own file
     CHECKPOINTS_NAME: re.compile(r"step-(\d{9,})"),
     _LEDGERS_NAME: re.compile(r"step-(\d{9,})-[0-9a-f]{64}\.jsonl"),
@@ -69,6 +77,10 @@ _logger = logging.getLogger(__name__)
 class _Marker(msgspec.Struct, frozen=True):
     format_version: int
     settings_hash: Hash
+
+
+class _StoredMarker(_Marker, frozen=True):
+    crc32: int | None = None  # earlier releases wrote none
 
 
 class _TimedEvent(msgspec.Struct, frozen=True):
@@ -110,17 +122,22 @@ class BackupStore:
         self.spare_blobs = BlobStore(directory / _SPARE_BLOBS_NAME)
         self._checks = self.checkpoints.content_checks
         self._is_claimed = False  # so files without a marker were written while it was emptied
+        self._writer_id = secrets.token_hex(8)
+        self._protected_hashes: set[str] = set()  # of blobs that no late deletion can take
 
-    def claim_directory(self, job: Job, may_be_outdated: bool = False) -> BackupManifest | None:
+    def claim_directory(
+        self, job: Job, may_be_outdated: bool = False, is_leader: bool = True
+    ) -> BackupManifest | None:
         """Reserve the directory for job, and return its newest manifest that job can continue.
 
         Raises InputError if it holds anything else. may_be_outdated says that the run may have
-        a later revision than job.
+        a later revision than job. Unless is_leader, the caller may yet be refused for its job or
+        release, so only an empty directory is written to.
         """
         marker = _Marker(BACKUP_FORMAT_VERSION, hash_job_settings(job))
         names = list_files(self.directory).keys() - {"lost+found"}
-        stored_marker, manifests = self._read_marker(), list(self.read_manifests())
-        if names and not (manifests or stored_marker or self._is_claimed):
+        (stored_marker, is_backup), manifests = self._read_marker(), list(self.read_manifests())
+        if names and not (manifests or is_backup or self._is_claimed):
             raise InputError(f"--backup {self.directory} is neither empty nor a backup")
         newest, problem = None, None
         for manifest in manifests:
@@ -139,34 +156,47 @@ class BackupStore:
             problem = "it is of another job"
         if problem:
             raise self._build_refusal(problem)
-        if stored_marker != marker:
-            write_file(self.directory / MARKER_NAME, msgspec.json.encode(marker))
+        if stored_marker != marker and (is_leader or not names):
+            write_file(self.directory / MARKER_NAME, encode_value(marker))
         self._is_claimed = True
         return newest
 
     def read_manifests(self, step: int | None = None) -> Iterator[BackupManifest]:
-        """Yield the well-formed manifests, or those of step, from the newest to the oldest."""
+        """Yield the well-formed manifests, or those of step, from the newest to the oldest.
+
+        One with a media error is skipped only if another of its step or a later one is readable.
+        """
+        failed_step, read_error, has_result = -1, None, False
         for named_step, _, path in reversed(self._list_manifests()):
             if step not in (None, named_step):
                 continue
+            if not has_result and named_step < failed_step:
+                break
             try:
-                manifest = msgspec.json.decode(read_file(path), type=BackupManifest)
-            except DECODE_ERRORS as error:
-                _logger.warning("ignoring %s: %s", path, error)
+                manifest = self._read_manifest(named_step, path)
+            except OSError as error:
+                if not is_media_error(error):
+                    raise
+                _logger.warning("cannot read %s: %s", path, error)
+                failed_step, read_error = (
+                    named_step,
+                    OSError(error.errno, error.strerror, str(path)),
+                )
                 continue
-            record = manifest.record
-            has_job = hash_job(manifest.job) == record.job_hashes[-1]
-            has_checksum = manifest.record_hash == _hash_record(record) or (
-                manifest.record_hash is None and not any(map(self._is_misnamed, record.archives))
-            )
-            if (
-                has_job
-                and has_checksum
-                and record.checkpoints[-1].step == record.step == named_step
-            ):
+            if manifest:
+                has_result = True
                 yield manifest
-            else:
-                _logger.warning("ignoring %s, which is altered", path)
+        if read_error and not has_result:
+            raise read_error
+
+    def find_newest_step(self) -> int | None:
+        """Return the highest step that has a manifest, intact or not."""
+        return max((step for step, _, _ in self._list_manifests()), default=None)
+
+    def sync_files(self) -> None:
+        """Make the files durable that an earlier attempt or process has written."""
+        if not isinstance(self.directory, S3Path):
+            sync_tree(self.directory)
 
     def is_intact(self, manifest: BackupManifest) -> bool:
         """Return whether the ledger and the chunks of manifest's own step match their hashes."""
@@ -200,8 +230,10 @@ class BackupStore:
 
     def read_events(self) -> bytes:
         """A log whose first line was damaged is stored under two names, so lines may repeat."""
-        paths = list_files(self.directory / _EVENTS_NAME).values()
-        logs = (read_file(path, _MAX_EVENT_LOG_BYTES) for path in paths)
+        logs = []
+        for path in list_files(self.directory / _EVENTS_NAME).values():
+            if (log := _read_unless_unreadable(path, _MAX_EVENT_LOG_BYTES)) is not None:
+                logs.append(log if log.endswith(b"\n") or not log else log + b"\n")
         return b"".join(dict.fromkeys(line for log in logs for line in log.splitlines(True)))
 
     def check_job_values(self, stored: BackupManifest, lineage: bytes) -> None:
@@ -235,14 +267,31 @@ class BackupStore:
                 raise self._build_refusal(problem)
 
     def list_blob_copies(self, blob_hash: str) -> list[Copy]:
-        return [store.open_copy(blob_hash) for store in (self.blobs, self.spare_blobs)]
+        def read_added_copy() -> Iterator[bytes]:
+            stores = (item for item in self._list_added_blobs() if item.has_blob(blob_hash))
+            yield from next(stores, self.blobs).open_copy(blob_hash)
+
+        copies = [store.open_copy(blob_hash) for store in (self.blobs, self.spare_blobs)]
+        return [*copies, read_added_copy()]
+
+    def has_blob(self, blob_hash: str) -> bool:
+        """Return whether the blob is intact, or was deleted late and has an added copy."""
+        return self.blobs.has_blob(blob_hash) or (
+            blob_hash not in self.blobs.list_stored_hashes()
+            and any(store.has_blob(blob_hash) for store in self._list_added_blobs())
+        )
 
     def import_blobs(
         self, source: BlobStore, hashes: Collection[str], spare_hashes: Collection[str]
     ) -> list[str]:
         """Write and read back the blobs that differ. Return those that source lacks too."""
         missing_hashes = []
-        for store, expected in (self.blobs, hashes), (self.spare_blobs, spare_hashes):
+        added_blobs = BlobStore(self.directory / _ADDED_BLOBS_NAME / self._writer_id)
+        for store, expected in (
+            (self.blobs, hashes),
+            (self.spare_blobs, spare_hashes),
+            (added_blobs, self._list_added_hashes(hashes)),
+        ):
             differing = expected
             with suppress(OSError):  # an unreadable file is replaced
                 differing = store.list_missing_hashes(expected) if expected else ()
@@ -253,12 +302,13 @@ class BackupStore:
                     raise ExactringError(
                         f"{store.get_path(blob_hash)} differs from what was written"
                     )
+        self._protected_hashes = set(hashes).difference(missing_hashes)
         return missing_hashes
 
     def find_missing_blob(self, record: CommitRecord, job: Job) -> str | None:
         """Return the hash of a blob that an export of job needs, and that is absent or damaged."""
-        hashes = list_referenced_blobs(record, job, self.blobs.read_blob)
-        return next(iter(self.blobs.list_missing_hashes(hashes)), None)
+        hashes = self.blobs.list_missing_hashes(list_referenced_blobs(record, job, self._read_blob))
+        return next(itertools.filterfalse(self.has_blob, hashes), None)
 
     def write_events(self, events: bytes) -> None:
         """Store one coordinator's event log, under the time of its first well-formed event."""
@@ -268,12 +318,26 @@ class BackupStore:
                 return write_file(self.directory / _EVENTS_NAME / name, events)
         return None
 
+    def write_results(self, result_lines: Collection[bytes]) -> bool:
+        """Store the validation results that differ, and return whether there were any.
+
+        Each file is named by its content, so a delayed write of an event log takes none back.
+        """
+        is_written = False
+        for line in result_lines:
+            name = f"result-{hashlib.sha256(line).hexdigest()}.jsonl"
+            if _read_unless_unreadable(path := self.directory / _EVENTS_NAME / name) != line:
+                write_file(path, line)
+                is_written = True
+        return is_written
+
     def has_history(self, history: History, archives: Collection[CheckpointId]) -> bool:
-        """Return whether the newest manifest of history's step is intact, and describes history."""
-        stored = next(self.read_manifests(history.record.step), None)
-        expected = describe_content(_build_record(history.record, archives))
-        return bool(
-            stored and describe_content(stored.record) == expected and self.is_intact(stored)
+        """Return whether the newest manifests of history's step are intact, and describe it."""
+        manifests = self.read_manifests(history.record.step)
+        stored = list(itertools.islice(manifests, MANIFEST_COPY_COUNT))
+        expected = [describe_content(_build_record(history.record, archives))] * MANIFEST_COPY_COUNT
+        return [describe_content(item.record) for item in stored] == expected and self.is_intact(
+            stored[0]
         )
 
     def write_manifest(self, history: History, archives: Collection[CheckpointId]) -> None:
@@ -282,17 +346,19 @@ class BackupStore:
         # Listed before the check of the revision, so that a deposed leader cannot outrank an edit.
         numbers = [number for step, number, _ in self._list_manifests() if step == record.step]
         newest = self.claim_directory(history.job)
-        if not self.is_intact(
-            manifest := BackupManifest(record, history.job, _hash_record(record))
-        ):
+        manifest, is_intact = BackupManifest(record, history.job, _hash_record(record)), False
+        with suppress(OSError):  # an unreadable ledger is replaced
+            is_intact = self.is_intact(manifest)
+        if not is_intact:
             entries = history.entries[: record.step + 1]
             write_file(self._get_ledger_path(record), encode_entries(entries))
         if not self.checkpoints.has_valid_upload(record.checkpoints[-1]):
             raise ExactringError(f"the upload of step {record.step} was cancelled or is damaged")
-        # A reader skips a damaged manifest, so the one before it must have an edit too.
+        # An edit skips the numbers that a deposed leader may have chosen.
         is_edit = newest and _describe_revision(newest.record) != _describe_revision(record)
-        for offset in (1, 2) if is_edit else (1,):
-            name = f"step-{record.step:09d}-{max(numbers, default=0) + offset:06d}.json"
+        first_number = max(numbers, default=0) + 1 + (MANIFEST_COPY_COUNT if is_edit else 0)
+        for number in range(first_number, first_number + MANIFEST_COPY_COUNT):
+            name = f"step-{record.step:09d}-{number:06d}.json"
             write_file(self.directory / MANIFESTS_NAME / name, msgspec.json.encode(manifest))
 
     def delete_old_steps(self, head_step: int, retained_steps: Collection[int]) -> None:
@@ -377,8 +443,24 @@ class BackupStore:
                 return
             hashes.update(list_referenced_blobs(record, job, self.blobs.read_blob))
         if hashes and manifest_count <= len(manifests):
-            for store in self.blobs, self.spare_blobs:
+            for store in self.blobs, self.spare_blobs, *self._list_added_blobs():
                 store.collect_garbage(hashes, cutoff_unix_s)
+
+    def _list_added_hashes(self, hashes: Collection[str]) -> set[str]:
+        """Return those that the newest manifest does not need, so that a leader may delete them.
+
+        Its request can arrive at any later time, so they get a copy in a directory of this writer.
+        """
+        added_hashes = set(hashes) - self._protected_hashes
+        if not (added_hashes and (newest := next(self.read_manifests(), None))):
+            return set()
+        with suppress(OSError):
+            added_hashes -= {*list_referenced_blobs(newest.record, newest.job, self._read_blob)}
+        return added_hashes
+
+    def _list_added_blobs(self) -> list[BlobStore]:
+        directories = list_files(self.directory / _ADDED_BLOBS_NAME, _WRITER_NAME).values()
+        return list(map(BlobStore, directories))
 
     def _choose_kept_steps(self, steps: list[int]) -> list[int]:
         """Return the first of steps and the next intact ones; the first ones if too few are."""
@@ -477,19 +559,42 @@ class BackupStore:
         matches = ((pattern.fullmatch(name), path) for name, path in files.items())
         return sorted((int(match[1]), path) for match, path in matches if match)
 
-    def _read_marker(self) -> _Marker | None:
-        """Return None for a missing or damaged marker, whose job the manifests name too."""
-        path = self.directory / MARKER_NAME
+    def _read_manifest(self, step: int, path: Path) -> BackupManifest | None:
         try:
-            marker = msgspec.json.decode(read_file(path), type=_Marker)
-        except DECODE_ERRORS:
+            manifest = msgspec.json.decode(read_file(path), type=BackupManifest)
+        except DECODE_ERRORS as error:
+            _logger.warning("ignoring %s: %s", path, error)
             return None
-        if not 1 <= marker.format_version <= BACKUP_FORMAT_VERSION:
-            raise InputError(
-                f"{path} has format_version {marker.format_version}; this release reads "
-                f"1 to {BACKUP_FORMAT_VERSION}"
-            )
-        return marker
+        record = manifest.record
+        has_job = hash_job(manifest.job) == record.job_hashes[-1]
+        has_checksum = manifest.record_hash == _hash_record(record) or (
+            manifest.record_hash is None and not any(map(self._is_misnamed, record.archives))
+        )
+        if has_job and has_checksum and record.checkpoints[-1].step == record.step == step:
+            return manifest
+        _logger.warning("ignoring %s, which is altered", path)
+        return None
+
+    def _read_marker(self) -> tuple[_Marker | None, bool]:
+        """Return the marker unless it is missing or damaged, and whether a backup may have it.
+
+        The manifests name its job too.
+        """
+        path = self.directory / MARKER_NAME
+        if (content := _read_unless_unreadable(path)) is None:
+            return None, True
+        try:
+            marker: _StoredMarker = decode_value(content, _StoredMarker)
+        except DECODE_ERRORS:
+            return None, b'"settings_hash":' in content or b',"crc32":' in content
+        if 1 <= marker.format_version <= BACKUP_FORMAT_VERSION:
+            return _Marker(marker.format_version, marker.settings_hash), True
+        if marker.crc32 is None:  # every later format has a checksum
+            return None, True
+        raise InputError(
+            f"{path} has format_version {marker.format_version}; this release reads "
+            f"1 to {BACKUP_FORMAT_VERSION}"
+        )
 
     def _is_misnamed(self, archive: CheckpointId) -> bool:
         """Return whether an index has only archive's step or only its hash, so one was altered."""
@@ -517,6 +622,17 @@ class BackupStore:
 
     def _get_ledger_path(self, record: CommitRecord) -> Path:
         return self.directory / _LEDGERS_NAME / f"step-{record.step:09d}-{record.chain_hash}.jsonl"
+
+
+def _read_unless_unreadable(path: Path, max_byte_count: int = MAX_DOCUMENT_BYTES) -> bytes | None:
+    """Return None after a media error, for a file whose content the backup has elsewhere too."""
+    try:
+        return read_file(path, max_byte_count)
+    except OSError as error:
+        if not is_media_error(error):
+            raise
+        _logger.warning("cannot read %s: %s", path, error)
+        return None
 
 
 def _describe_missing_value(column: str) -> str:

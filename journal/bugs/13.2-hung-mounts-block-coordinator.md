@@ -1,0 +1,14 @@
+# A hung or failing mount blocked the coordinator, or failed its job
+
+**Found by** the independent test of unattended jobs and a review of its finds (13.2 to 13.6, 13.8 and 13.9).
+
+**How it showed.** While the mount of `--backup`, `--output` or `--validate` hung, a coordinator never opened its port, froze at the job's end, never ended an export, or never answered `stop`. If the mount returned errors at the start, it exited with 2.
+
+**Cause.** Typer calls `stat` for each path option, paths were resolved on the main thread and the event loop, and both child processes were awaited without a timeout. Two checks at the start knew only the outages of an object store.
+
+**Fix.** These options are parsed without a system call, and resolved once with a timeout. Every call on them runs in a thread or a child, beside a `stat` that must answer within 15 s. A timeout for the whole call would fail a large export.
+A cached `stat` can hide a hung read, so a child that uses neither processor time nor I/O for 300 s (export) or 120 s (validation) is ended too. `is_transient_error` decides what is an outage.
+
+**Tests.** `test_hung_paths.py`.
+
+**Cost.** A hung mount delays the start by up to 16 s for each option.

@@ -1,0 +1,13 @@
+# The repeated command of a finished job ended the next job's workers
+
+**Found by** the independent tests of unattended jobs (9.16) and of the clients' record (9.22).
+
+**How it showed.** While week 2's coordinator was down, week 1's command told its workers that the job had ended. The same server answered 404 for the ledger, the metrics and `stop`.
+
+**Cause.** It sent `Done` on every connection, and had three routes.
+
+**Fix.** It first probes each machine, and sends `Done` only if that has this job's run, or none. It serves the ledger from the bundle, the metrics and `stop`, and answers 503 for the rest of the API.
+
+**Tests.** `test_a_finished_job_does_not_end_the_workers_of_the_next`, `test_a_finished_job_answers_the_documented_routes`.
+
+**Cost.** A machine that still has an earlier job's run, and never joined this one, is not released by a repetition.

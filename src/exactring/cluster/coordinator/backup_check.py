@@ -1,0 +1,75 @@
+"""The one check of a stored backup: after each write, and in a repeated command."""
+
+from collections.abc import Collection, Sequence
+from dataclasses import dataclass
+
+from exactring.cluster.validation_log import list_missing_steps
+from exactring.storage.backups.store import BackupManifest, BackupStore
+from exactring.storage.commit_record import CheckpointId, CommitRecord
+from exactring.storage.ledger.entry import LedgerEntry
+
+
+@dataclass(frozen=True, kw_only=True)
+class ExpectedBackup:
+    step: int  # a later step will do too
+    chain_hash: str
+    job_hash: str
+    file_hashes: Collection[str]  # some of CommitRecord.file_hashes
+    archives: Collection[CheckpointId]
+    result_lines: Sequence[bytes] = ()  # of the event log
+    entries: Sequence[LedgerEntry] = ()  # up to the last step of result_lines
+
+
+def build_expected_backup(
+    record: CommitRecord, result_lines: Sequence[bytes] = (), entries: Sequence[LedgerEntry] = ()
+) -> ExpectedBackup:
+    return ExpectedBackup(
+        step=record.head_step,
+        chain_hash=(record.lost_head or record).chain_hash,
+        job_hash=record.job_hashes[-1],
+        file_hashes=record.file_hashes,
+        archives=record.archives,
+        result_lines=result_lines,
+        entries=entries,
+    )
+
+
+def find_manifest(store: BackupStore, expected: ExpectedBackup) -> BackupManifest | None:
+    """Return a manifest of the expected job and step that no later one of its step replaces."""
+    seen_steps = set()
+    for manifest in store.read_manifests():
+        record = manifest.record
+        if record.step < expected.step:
+            break
+        # The records of format 1 name no files.
+        has_files = record.lineage_hash is None or {*expected.file_hashes} <= {*record.file_hashes}
+        if (
+            record.step not in seen_steps
+            and (record.step > expected.step or record.chain_hash == expected.chain_hash)
+            and record.job_hashes[-1] == expected.job_hash
+            and has_files
+            and store.is_intact(manifest)
+        ):
+            return manifest
+        seen_steps.add(record.step)
+    return None
+
+
+def find_backup_problem(store: BackupStore, expected: ExpectedBackup) -> str | None:
+    """Return what a reader would miss, by content. A failed read raises instead."""
+    if (manifest := find_manifest(store, expected)) is None:
+        return f"it has no intact step {expected.step} of job {expected.job_hash}"
+    record, checkpoints = manifest.record, store.checkpoints
+    if steps := [
+        item.step
+        for item in expected.archives
+        if item not in record.checkpoints or not checkpoints.has_intact_chunks(item)
+    ]:
+        return f"the archives of steps {steps} are missing or damaged"
+    if blob_hash := store.find_missing_blob(record, manifest.job):
+        return f"the preprocessing file {blob_hash} is missing or damaged"
+    if expected.result_lines and (
+        steps := list_missing_steps(store.read_events(), expected.result_lines, expected.entries)
+    ):
+        return f"the validation results of steps {steps} are missing or damaged"
+    return None

@@ -1,0 +1,264 @@
+"""Exit code 0 of `coordinator --output` and `export` means a right, durable bundle and backup."""
+
+import os
+import shutil
+import urllib.error
+import urllib.request
+from contextlib import ExitStack
+
+import psutil
+import pytest
+
+from exactring import api
+from exactring.errors import InputError
+from tests.support import commands
+from tests.support.backups import flip_bit, train_job
+from tests.support.cluster.job_endings import STEP_COUNT, build_ended_job, copy_outputs, use_prelude
+from tests.support.commands import (
+    COMMAND_TIMEOUT_S,
+    ENDLESS_STEP_COUNT,
+    list_events,
+    run_command,
+    run_json_command,
+    start_coordinator,
+    start_machine,
+    wait_for_progress,
+    wait_for_status,
+    write_job_file,
+)
+from tests.support.s3_server import BUCKET, S3Server, requires_s3
+from tests.support.waiting import wait_until
+
+pytestmark = pytest.mark.slow
+
+
+@pytest.fixture(scope="module")
+def original(tmp_path_factory):
+    return build_ended_job(tmp_path_factory.mktemp("repeated-ending"))
+
+
+@pytest.fixture
+def ended(original, tmp_path):
+    return copy_outputs(original, tmp_path)
+
+
+def repeat_command(ended, *options, exit_code=0):
+    """No worker is left."""
+    arguments = "coordinator", ended.job, "--run-dir", ended.run.parent / "repetition"
+    arguments += "--listen", "127.0.0.1:0", "--output", ended.bundle, "--backup", ended.backup
+    return run_command(*arguments, "--failure-timeout", 1, *options, exit_code=exit_code)
+
+
+@pytest.mark.parametrize(
+    "pattern", ["ledgers/*300-*", "*/*300/*.shard", "*/*020/*.shard", "preprocessing/*"]
+)
+def test_a_backup_with_a_flipped_bit_is_not_complete(ended, pattern):
+    flip_bit(min(ended.backup.glob(pattern)), 10)
+    assert "--backup is incomplete" in repeat_command(ended, exit_code=5).stderr
+
+
+def test_the_backup_gets_the_results_of_the_bundle(ended):
+    shutil.rmtree(ended.backup / "events")
+    repeat_command(ended)
+    assert run_json_command("status", ended.backup)["best_step"] == ended.best_step
+
+
+def test_a_bundle_without_the_results_is_not_that_of_a_validated_job(ended):
+    (ended.run / "coordinator/events.jsonl").unlink()
+    shutil.rmtree(ended.bundle)
+    api.export(ended.run, ended.bundle)
+    repeat_command(ended)
+    stderr = repeat_command(ended, "--validate", ended.holdout, exit_code=2).stderr
+    assert "without the validation results" in stderr
+
+
+def test_an_export_refuses_a_bundle_with_another_best_step(ended):
+    api.train(ended.job, ended.run, threads=1, validate=ended.job.parent / "training.parquet")
+    with pytest.raises(InputError, match=f"whose best step is {ended.best_step}"):
+        api.export(ended.run, ended.bundle)
+
+
+def test_an_export_of_the_last_step_waits_for_its_validation(original, tmp_path):
+    bundle = tmp_path / "bundle"
+    with ExitStack() as stack:
+        options = "--validate", original.holdout
+        coordinator, url = start_coordinator(stack, original.job, tmp_path / "run", *options)
+        for name in "ab":
+            start_machine(stack, url, tmp_path / name)
+        [evaluator] = wait_until(
+            lambda: [
+                child
+                for child in psutil.Process(coordinator.pid).children()
+                if "exactring.scoring.validation" in child.cmdline()
+            ],
+            COMMAND_TIMEOUT_S,
+        )
+        evaluator.suspend()
+        wait_for_status(url, lambda status: status.saved_step == STEP_COUNT)
+        export = stack.enter_context(commands.start_command("export", url, "--output", bundle))
+        wait_until(lambda: list(tmp_path.glob("*bundle*/model.safetensors")), COMMAND_TIMEOUT_S)
+        evaluator.resume()
+        assert export.wait(COMMAND_TIMEOUT_S) == 0
+    assert run_json_command("status", bundle)["best_step"] == original.best_step
+
+
+def test_a_bundle_that_lacks_an_archive_fails_each_repetition(tmp_path):
+    (source := tmp_path / "rows.csv").write_text(
+        "x,y\n" + "".join(f"{i},{i % 2}\n" for i in range(99))
+    )
+    run_command("prepare", source, "--label", "y", "--output", dataset := tmp_path / "dataset")
+    (job := tmp_path / "job.toml").write_text(
+        'seed = 1\nsteps = 12\nglobal_batch_size = 8\ndata.path = "dataset"\n'
+        "model.hidden_sizes = [8]\n"
+    )
+    train_job(job, run := tmp_path / "run", "--archive-interval", 4)
+    for path in run.glob("machines/*/checkpoints/step-000000008/*.chunks"):
+        path.unlink()
+    dataset.rename(tmp_path / "moved")  # so the archive cannot be recomputed
+    for _ in range(2):
+        result = run_command("export", run, "--output", tmp_path / "bundle", exit_code=5)
+        assert "lacks 1 archives" in result.stderr
+    (tmp_path / "moved").rename(dataset)
+    arguments = "coordinator", job, "--run-dir", tmp_path / "new", "--listen", "127.0.0.1:0"
+    result = run_command(*arguments, "--output", tmp_path / "bundle", exit_code=5)
+    assert "lacks 1 archives" in result.stderr
+
+
+def test_a_repeated_export_syncs_the_bundle_that_it_finds(ended, monkeypatch):
+    synced = set()
+    monkeypatch.setattr(os, "fsync", lambda item: synced.add(os.fstat(item).st_ino))
+    api.export(ended.run, ended.bundle)
+    paths = ended.bundle.parent, ended.bundle, *ended.bundle.rglob("*")
+    assert [path for path in paths if path.stat().st_ino not in synced] == []
+
+
+@pytest.mark.parametrize("name", ["bundle", "backup"])
+def test_a_repeated_coordinator_fails_if_it_cannot_sync_what_it_finds(ended, monkeypatch, name):
+    prelude = f"""
+import errno, os
+fsync = os.fsync
+
+def sync_or_fail(descriptor):
+    if os.path.samestat(os.fstat(descriptor), os.stat({str(getattr(ended, name))!r})):
+        raise OSError(errno.EIO, os.strerror(errno.EIO))
+    fsync(descriptor)
+
+os.fsync = sync_or_fail
+"""
+    use_prelude(monkeypatch, prelude)
+    result = repeat_command(ended, exit_code=1 if name == "bundle" else 5)
+    assert "Input/output error" in result.stderr
+
+
+def test_the_bundle_of_another_job_does_not_complete_a_stopped_one(original, tmp_path):
+    job, bundle = write_job_file(tmp_path / "job.toml", ENDLESS_STEP_COUNT), tmp_path / "bundle"
+    with ExitStack() as stack:
+        coordinator, url = start_coordinator(stack, job, tmp_path / "run", "--output", bundle)
+        for name in "ab":
+            start_machine(stack, url, tmp_path / name)
+        wait_for_progress(url)
+        shutil.copytree(original.bundle, bundle)
+        coordinator.terminate()
+        assert coordinator.wait(COMMAND_TIMEOUT_S) == 1
+
+
+def test_a_bundle_that_is_damaged_before_the_last_backup_releases_no_worker(tmp_path, monkeypatch):
+    job, bundle, run = write_job_file(tmp_path / "job.toml"), tmp_path / "bundle", tmp_path / "run"
+    monkeypatch.setenv("EXACTRING_FAILPOINTS", str(tmp_path))
+    (failpoint := tmp_path / "backup.before_manifest").write_text("block")
+    options = "--output", bundle, "--backup", tmp_path / "backup", "--failure-timeout", 2
+    with ExitStack() as stack:
+        coordinator, url = start_coordinator(stack, job, run, *options, "--exit-when-done")
+        machines = [start_machine(stack, url, tmp_path / x, "--exit-when-done") for x in "ab"]
+        wait_until(lambda: list_events(run, "export_completed"), COMMAND_TIMEOUT_S)
+        flip_bit(bundle / "model.safetensors", -1)
+        failpoint.unlink()
+        assert coordinator.wait(COMMAND_TIMEOUT_S) == 5
+        assert "damaged bundle" in list_events(run, "export_failed")[-1]["reason"]
+        assert [machine.poll() for machine in machines] == [None, None]
+
+
+def test_a_finished_job_does_not_end_the_workers_of_the_next(original, tmp_path):
+    job = write_job_file(tmp_path / "job.toml", ENDLESS_STEP_COUNT)
+    with ExitStack() as stack:
+        coordinator, url = start_coordinator(stack, job, tmp_path / "run")
+        machines = [start_machine(stack, url, tmp_path / x, "--exit-when-done") for x in "ab"]
+        wait_for_progress(url)
+        coordinator.kill()
+        coordinator.wait()
+        listen_options = "--listen", url.removeprefix("http://")
+        arguments = "--run-dir", tmp_path / "finished", *listen_options, "--failure-timeout", 10
+        run_command("coordinator", original.job, *arguments, "--output", original.bundle)
+        start_coordinator(stack, job, tmp_path / "run", *listen_options)
+        wait_until(
+            lambda: (
+                any(item.poll() is not None for item in machines)
+                or len(list_events(tmp_path / "run", "generation_started")) > 1
+                or list_events(tmp_path / "run", "generation_adopted")
+            ),
+            COMMAND_TIMEOUT_S,
+        )
+        assert [machine.poll() for machine in machines] == [None, None]
+        wait_for_progress(url)
+
+
+def test_a_finished_job_answers_the_documented_routes(original, tmp_path):
+    options = "--output", original.bundle, "--failure-timeout", 600
+    with ExitStack() as stack:
+        _, url = start_coordinator(stack, original.job, tmp_path / "run", *options)
+        wait_for_status(url, bool)
+        assert run_json_command("stop", url)["saved_step"] == STEP_COUNT
+        assert run_command("ledger", url).stdout == (original.bundle / "ledger.jsonl").read_text()
+        with urllib.request.urlopen(f"{url}/metrics") as response:
+            assert f"exactring_saved_step {STEP_COUNT}".encode() in response.read()
+        with pytest.raises(urllib.error.HTTPError, match="503"):
+            urllib.request.urlopen(f"{url}/v1/checkpoint")
+
+
+def test_the_export_and_the_validation_do_not_use_the_advertised_address(original, tmp_path):
+    """Nothing listens at the advertised address, since the listener has another of loopback."""
+    options = "--output", tmp_path / "bundle", "--validate", original.holdout, "--exit-when-done"
+    options += "--advertise", "127.0.0.2", "--failure-timeout", 2
+    with ExitStack() as stack:
+        coordinator, url = start_coordinator(stack, original.job, tmp_path / "run", *options)
+        for name in "ab":
+            start_machine(stack, url.replace("127.0.0.2", "127.0.0.1"), tmp_path / name)
+        assert coordinator.wait(COMMAND_TIMEOUT_S) == 0
+
+
+@requires_s3
+@pytest.mark.parametrize("fault", ["unwritable", "unreadable", "missing bucket"])
+def test_an_object_store_that_cannot_take_the_bundle_is_refused(tmp_path, monkeypatch, fault):
+    job = write_job_file(tmp_path / "job.toml")
+    allowed_kinds = () if fault == "unreadable" else ("HEAD", "GET", "LIST")
+    url = f"s3://{'missing' if fault == 'missing bucket' else BUCKET}/bundle"
+    with S3Server(tmp_path / "store") as server, ExitStack() as stack:
+        server.configure_clients(monkeypatch)
+        if fault == "missing bucket":
+            server.inject_fault = lambda _: (404, "NoSuchBucket")
+        else:
+            server.inject_fault = lambda x: (
+                None if x.kind in allowed_kinds else (403, "AccessDenied")
+            )
+        arguments = "coordinator", job, "--run-dir", tmp_path / "run", "--listen", "127.0.0.1:0"
+        coordinator = stack.enter_context(commands.start_command(*arguments, "--output", url))
+        wait_until(
+            lambda: coordinator.poll() is not None or (tmp_path / "run/cluster.json").exists()
+        )
+        assert coordinator.poll() == 2
+
+
+def test_a_store_inside_a_bundle_is_refused(ended, tmp_path):
+    arguments = (
+        "coordinator",
+        ended.bundle,
+        "--run-dir",
+        tmp_path / "new",
+        "--listen",
+        "127.0.0.1:0",
+    )
+    with commands.start_command(
+        *arguments, "--store", f"sqlite://{ended.bundle}/db"
+    ) as coordinator:
+        wait_until(lambda: coordinator.poll() is not None or (ended.bundle / "db").exists())
+        assert coordinator.poll() == 2
