@@ -6,6 +6,7 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
+from random import Random
 from types import SimpleNamespace
 
 import aiohttp
@@ -17,6 +18,7 @@ from exactring.cluster.coordinator.server import ACCEPT_BATCH_SIZE
 from exactring.cluster.network.certificates import create_credentials
 from exactring.cluster.network.credentials import load_server_context, load_tls_contexts
 from exactring.cluster.settings import WorkerSettings
+from exactring.cluster.worker import health
 from exactring.cluster.worker.health import HealthMeter
 from exactring.cluster.worker.leader.connection import _Dialer
 from exactring.cluster.worker.watchdog import Watchdog
@@ -102,3 +104,23 @@ def test_runnable_training_thread_is_not_reported_as_blocked(monkeypatch):
     with run_in_thread(compute_hashes):
         time.sleep(0.2)
         assert meter.create_heartbeat().blocked_s == 0
+
+
+@pytest.mark.parametrize("stopped_s", [0.15, 1.5])
+def test_measured_suspension_is_the_share_of_time_in_short_or_long_pauses(monkeypatch, stopped_s):
+    now_s, period_s, duration_s = 0.0, stopped_s / 0.75, 600.0
+
+    async def sleep_between_pauses(interval_s):
+        nonlocal now_s
+        now_s += interval_s
+        now_s += max(0.0, stopped_s - now_s % period_s)
+        if now_s > duration_s:
+            raise TimeoutError
+
+    monkeypatch.setattr(health, "time", SimpleNamespace(monotonic=lambda: now_s, process_time=int))
+    monkeypatch.setattr(health, "asyncio", SimpleNamespace(sleep=sleep_between_pauses))
+    monkeypatch.setattr(health, "random", Random(0))
+    meter = HealthMeter(SimpleNamespace(failure_timeout_s=5.0), None)
+    with pytest.raises(TimeoutError):
+        asyncio.run(meter.measure_suspensions())
+    assert 0.65 < meter._suspended_s / duration_s < 0.85

@@ -203,3 +203,13 @@ def test_broken_link_is_rerouted_and_an_isolated_machine_is_blamed(seed):
     run_for(world, 30)
     assert list_quarantined(world) == {faulty}
     assert world.final_status.saved_step == STEP_COUNT
+
+
+def test_suspended_machine_is_evicted_although_generations_are_short():
+    world, faulty = create_training_world(step_count=4000, archive_interval=4000)
+    report_usage(world, faulty, replace(WAITING, suspended_s=0.9), WAITING)
+    for name in sorted(world.workers.keys() - {faulty})[:10]:
+        world.workers[name][0].kill()
+        world.start_workers(name)
+        run_for(world, 1.2 * world.timeout_s)
+    assert faulty in list_quarantined(world)

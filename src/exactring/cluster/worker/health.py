@@ -45,7 +45,10 @@ class HealthMeter:
         self._wait_totals: tuple[float, int, dict[int, float]] = (0.0, 0, {})
 
     async def measure_suspensions(self) -> NoReturn:
-        """Add up how late a timer fires. Random intervals cannot lock onto a periodic pause."""
+        """Sample with a timer, whose random intervals cannot lock onto a periodic pause.
+
+        A late timer counts with its whole interval, which may have had many short pauses.
+        """
         while True:
             interval_s = (
                 random.uniform(0, 2 * _MEAN_TIMER_INTERVAL) * self._resources.failure_timeout_s
@@ -53,7 +56,7 @@ class HealthMeter:
             due_at_s = time.monotonic() + interval_s
             await asyncio.sleep(interval_s)
             delay_s = time.monotonic() - due_at_s
-            self._suspended_s += delay_s if delay_s > _TIMER_TOLERANCE_S else 0.0
+            self._suspended_s += interval_s + delay_s if delay_s > _TIMER_TOLERANCE_S else 0.0
 
     def restart_timers(self) -> None:
         """Call it when the whole process was suspended, which is not one thread's fault."""

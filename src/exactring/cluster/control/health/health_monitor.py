@@ -26,7 +26,7 @@ class HealthMonitor:
     def list_slow_machines(self) -> set[str]:
         """Return the suspects, and the machines that are out for being slow."""
         suspects = self._stragglers[1].slow_machines if self._stragglers else set()
-        return suspects.union(self._roster.list_slow_machines())
+        return suspects.intersection(self._roster.machines).union(self._roster.list_slow_machines())
 
     def check_workers(self, generation: Generation | None, has_transfers: bool) -> bool:
         """Report the machines that hang or are slow. Return whether generation is deadlocked.
@@ -45,10 +45,10 @@ class HealthMonitor:
         self.idle_s = self._stalls.measure_idle_s(workers)
         self.wait_reason = self._stalls.describe_wait(workers) if generation else None
         if generation is None or not all(map(roster.is_connected, workers)):
-            self._stragglers = None
             return False
         if self._stragglers is None or self._stragglers[0] is not generation:
-            self._stragglers = generation, StragglerDetector(context, roster, generation)
+            previous = self._stragglers[1] if self._stragglers else None
+            self._stragglers = generation, StragglerDetector(context, roster, generation, previous)
         self._report_findings(self._stragglers[1].find_stragglers(has_transfers))
         is_deadlocked = self._stalls.is_deadlocked(generation)
         self._report_findings(find_late_senders(workers) if is_deadlocked else [])

@@ -49,24 +49,44 @@ class Suspect(NamedTuple):
 
 
 class StragglerDetector:
-    def __init__(self, context: Context, roster: Roster, generation: Generation) -> None:
+    def __init__(
+        self,
+        context: Context,
+        roster: Roster,
+        generation: Generation,
+        previous: "StragglerDetector | None" = None,
+    ) -> None:
+        """It continues the windows of previous, since generations may be shorter than three."""
         self._context, self._roster, self._generation = context, roster, generation
         self._window_started_at_s = context.now_s
         self._window_counts: Counter[str] = Counter()  # in a row, by suspect
         self._thread_counts = generation.count_compute_threads()
         self._thread_count = self._thread_counts.total()
         self.slow_machines: set[str] = set()
+        self._link_suspects: set[str] = set()
+        self._has_earlier_ranks = previous is not None  # in the samples of this window
+        if previous:
+            self._window_started_at_s = previous._window_started_at_s
+            self._window_counts, self._link_suspects = (
+                previous._window_counts,
+                previous._link_suspects,
+            )
+            self.slow_machines = previous.slow_machines.intersection(self._thread_counts)
 
     def find_stragglers(self, has_transfers: bool) -> list[Finding]:
         """Judge a finished window. has_transfers: other traffic may be filling some links."""
         context, generation = self._context, self._generation
         window_s = HEARTBEATS_PER_WINDOW * self._roster.heartbeats.interval_s
-        if context.now_s < self._window_started_at_s + window_s:
+        if context.now_s < self._window_started_at_s + window_s or not generation.is_training:
             return []
         self._window_started_at_s = context.now_s
         usages = {w: usage for w in generation.workers if (usage := self._take_usage(w))}
-        suspects = self._find_suspects(usages, has_transfers) if generation.is_training else []
-        self._window_counts = Counter({s.name: self._window_counts[s.name] + 1 for s in suspects})
+        has_transfers, self._has_earlier_ranks = has_transfers or self._has_earlier_ranks, False
+        suspects = self._find_suspects(usages, has_transfers)
+        counts = Counter({s.name: self._window_counts[s.name] + 1 for s in suspects})
+        for name in self._link_suspects - counts.keys() if has_transfers else ():
+            counts[name] = self._window_counts[name]  # its links were not judged
+        self._window_counts = counts
         step_s = generation.workers[0].heartbeat.step_s
         min_count = max(MIN_WINDOW_COUNT, MIN_STEP_COUNT * step_s / window_s)
         persistent = [s for s in suspects if self._window_counts[s.name] >= min_count]
@@ -138,8 +158,10 @@ class StragglerDetector:
         max_suspended = max(1 - 1 / MIN_SPEEDUP, MIN_OUTLIER_RATIO * usual_suspended)
         suspended = {w.hello.machine.name for w, u in usages.items() if u.suspended > max_suspended}
         running = _exclude_machines(usages, suspended.union(suspect.name for suspect in suspects))
-        if not has_transfers and (suspect := _find_slow_link(running)):
-            suspects.append(suspect)
+        if not has_transfers:
+            link_suspects = list(filter(None, [_find_slow_link(running)]))
+            self._link_suspects = {suspect.name for suspect in link_suspects}
+            suspects += link_suspects
         # No machine costs more time than the others spend waiting.
         waiting = median(usage.waiting for usage in computing)
         return [s._replace(lost_share=min(s.lost_share, waiting, 1.0)) for s in suspects]
