@@ -44,7 +44,7 @@ def test_an_edited_request_is_refused_or_answered_with_its_pages(fuzzer, tmp_pat
         )
         with pytest.raises(ConnectionError):
             request = receive_request(connection)
-            serve_requests(connection, request, cache, report_outage)
+            serve_requests(connection, request, cache, report_outage)(connection)
         if not answers or not isinstance(request, PageRequest):
             return "no pages"
         numbers = np.frombuffer(request.page_numbers, "<i8", len(request.page_numbers) // 8)

@@ -21,6 +21,7 @@ from typing import NamedTuple
 
 from exactring.transport.connection import Connection
 from exactring.transport.idle_links import IdleLinks
+from exactring.transport.idle_requests import IdleRequests, RequestHandler
 from exactring.transport.relays import RELAY_TABLE, encode_address, forward_bytes
 from exactring.transport.sockets import (
     check_peer_user,
@@ -171,7 +172,7 @@ class Endpoint:
         host: str,
         port: int,
         tls: TlsContexts | None,
-        handle_request: Callable[[Connection], None],
+        handle_request: RequestHandler,
     ) -> None:
         self.tls = tls
         self._handle_request = handle_request
@@ -181,6 +182,7 @@ class Endpoint:
         self._is_closed = False
         self._handshakes: dict[Connection, None] = {}  # oldest first
         self._requests: set[Connection] = set()
+        self._idle_requests: IdleRequests | None = None  # until a handler first needs it
         self.idle_incoming = IdleLinks(_HELLO_FRAME_BYTES, _IDLE_LINK_TIMEOUT_S, self._reopen_link)
         self._idle_outgoing: dict[tuple[str, int], list[Connection]] = {}  # by peer address
         self._unclaimed_links: dict[GenerationKey, dict[int, Connection]] = {}
@@ -232,6 +234,8 @@ class Endpoint:
         self._thread.join()
         self._listener.close()
         self.idle_incoming.close()
+        if self._idle_requests:
+            self._idle_requests.close()
         self.close_outgoing_links()
         for connection in connections:
             connection.close()
@@ -270,7 +274,7 @@ class Endpoint:
             with self._lock:
                 self._handshakes.pop(connection, None)
         if purpose == _REQUEST:
-            self._serve_requests(connection)
+            self._serve_requests(connection, self._handle_request)
         elif purpose == _RELAY:
             _relay_connection(connection, self.tls is not None)
         else:
@@ -303,18 +307,29 @@ class Endpoint:
         connection.socket.settimeout(None)
         return purpose, GenerationKey(run_digest, generation), link_id
 
-    def _serve_requests(self, connection: Connection) -> None:
+    def _serve_requests(self, connection: Connection, handler: RequestHandler) -> None:
         with self._lock:
             self._requests.add(connection)
+        is_kept = False
         try:
-            if not self._is_closed:
-                self._handle_request(connection)
+            if not self._is_closed and (next_handler := handler(connection)):
+                is_kept = self._keep_request_connection(connection, next_handler)
         except OSError as error:
             _logger.debug("a request connection ended: %s", error)
         finally:
-            connection.close()
-            with self._lock:
-                self._requests.discard(connection)
+            if not is_kept:
+                connection.close()
+                with self._lock:
+                    self._requests.discard(connection)
+
+    def _keep_request_connection(self, connection: Connection, handler: RequestHandler) -> bool:
+        with self._lock:
+            if self._is_closed:
+                return False
+            self._idle_requests = self._idle_requests or IdleRequests(self._serve_requests)
+            self._requests.discard(connection)
+            self._idle_requests.add_connection(connection, handler)
+        return True
 
     def _deliver_link(self, key: GenerationKey, link_id: int, connection: Connection) -> None:
         with self._lock:

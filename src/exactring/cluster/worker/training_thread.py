@@ -42,6 +42,7 @@ from exactring.storage.directories.machine_record import read_machine_record, st
 from exactring.system import failpoints
 from exactring.transport.connection import Connection
 from exactring.transport.endpoint import Endpoint
+from exactring.transport.idle_requests import RequestHandler
 
 
 class TrainingThread:
@@ -181,7 +182,7 @@ class TrainingThread:
         self._failed_check_count = plan.failed_check_count
         return self._engine
 
-    def _serve_chunks(self, connection: Connection) -> None:
+    def _serve_chunks(self, connection: Connection) -> RequestHandler | None:
         resources, request = self._resources, receive_request(connection)
         if isinstance(request, PlanRequest):
             self.plan_relay.serve_plan(connection, request)
@@ -197,9 +198,9 @@ class TrainingThread:
             send_blobs(connection, resources.history.blobs, request.hashes)
         elif isinstance(request, PageRequest | DatasetRequest):
             if prefetcher := self.page_prefetcher:
-                prefetcher.serve_request(connection, request)
-            elif (engine := self._engine) and isinstance(engine.source, DatasetSource):
-                serve_local_shards(connection, request, engine.source)
+                return prefetcher.serve_request(connection, request)
+            if (engine := self._engine) and isinstance(engine.source, DatasetSource):
+                return serve_local_shards(connection, request, engine.source)
         elif isinstance(request, RecordRequest):
             engine, generation = self._engine, self.generation
             if engine and engine.source and generation:
@@ -215,3 +216,4 @@ class TrainingThread:
                 states = resources.history.checkpoints.read_chunks(request.step, request.chunks)
                 send_chunks(connection, resources.watchdog.watch_items(states))
                 request = receive_request(connection)
+        return None

@@ -1,7 +1,6 @@
 """Serving the shards of a local dataset to peers that read it from an object store."""
 
 from collections.abc import Callable
-from typing import NoReturn
 
 from exactring.cluster.network.chunk_transfer import DatasetRequest, PageRequest
 from exactring.cluster.worker.pages.page_requests import serve_requests
@@ -11,6 +10,7 @@ from exactring.datasets.shard_cache import ShardCache
 from exactring.job.arrays import Bytes, Int64Array
 from exactring.object_store import StoreUnavailableError
 from exactring.transport.connection import Connection
+from exactring.transport.idle_requests import RequestHandler
 
 
 class _LocalShards(ShardCache):
@@ -38,9 +38,9 @@ class _LocalShards(ShardCache):
 
 def serve_local_shards(
     connection: Connection, request: PageRequest | DatasetRequest, source: DatasetSource
-) -> NoReturn:
+) -> RequestHandler:
     """Like serve_requests. Peers assign shards to every computing machine, whatever its --data."""
-    serve_requests(connection, request, _LocalShards(source), _refuse_store)
+    return serve_requests(connection, request, _LocalShards(source), _refuse_store)
 
 
 def _refuse_store() -> None:

@@ -40,6 +40,7 @@ from exactring.system import tracing
 from exactring.system.background import start_daemon_call
 from exactring.transport.connection import Connection
 from exactring.transport.endpoint import TlsContexts
+from exactring.transport.idle_requests import RequestHandler
 
 _REQUEST_THREAD_COUNT = 8
 # More answers at once would queue ahead of a step's frames, and preempt its compute threads.
@@ -338,13 +339,16 @@ class PagePrefetcher:
             if fetch := stream.prefetch:
                 fetch.permits.release()
 
-    def serve_request(self, connection: Connection, request: PageRequest | DatasetRequest) -> None:
+    def serve_request(
+        self, connection: Connection, request: PageRequest | DatasetRequest
+    ) -> RequestHandler | None:
         if generation := self._get_live_generation():
             # Until the share is set, a request to load a shard would read only its pages.
             with suppress(TimeoutError, CancelledError, ExactringError):
                 generation.exchange.result(0 if generation.store_error else _OPEN_TIMEOUT_S)
         if cache := self._access.open_stored_cache():
-            serve_requests(connection, request, cache, self._access.check_store)
+            return serve_requests(connection, request, cache, self._access.check_store)
+        return None
 
     def _restart_stream(
         self, stream: _Stream, steps: range, cursor: int, positions: range

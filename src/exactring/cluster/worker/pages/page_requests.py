@@ -6,7 +6,6 @@ import threading
 import time
 from collections.abc import Callable, Collection, Iterator
 from contextlib import contextmanager, suppress
-from typing import NoReturn
 
 import numpy as np
 
@@ -21,12 +20,12 @@ from exactring.errors import ExactringError
 from exactring.job.arrays import Bytes, Int64Array
 from exactring.transport.connection import Connection
 from exactring.transport.endpoint import TlsContexts, open_request_connection
+from exactring.transport.idle_requests import RequestHandler
 
 Address = tuple[str, int]
 
 _TIMEOUT_S = 15.0
 _LOAD_TIMEOUT_S = 60.0  # the peer may first have to download a shard
-_IDLE_TIMEOUT_S = 120.0
 _SILENT_PEER_DELAY_S = 60.0  # for which a peer is not asked after a timeout
 _MAX_IDLE_CONNECTION_COUNT = 2  # for each peer: a step's request may meet a prefetch or a copy
 _MAX_FILE_BYTES = 256 << 20
@@ -37,18 +36,17 @@ def serve_requests(
     request: object,
     cache: ShardCache,
     check_store: Callable[[], None],
-) -> NoReturn:
-    """Answer request and those that follow. Ends with OSError; the requester sees a refusal."""
-    connection.socket.settimeout(_IDLE_TIMEOUT_S)
-    while True:
-        try:
-            frames = _answer_request(request, cache, check_store)
-        except ExactringError as error:  # the requester then asks the store, and sees the cause
-            raise ConnectionError(str(error)) from error
-        with _cork_socket(connection):
-            for frame in frames:
-                connection.send_frame(frame)
-        request = receive_request(connection)
+) -> RequestHandler:
+    """Answer request, and return the handler of the next. OSError is a refusal to the requester."""
+    connection.socket.settimeout(_LOAD_TIMEOUT_S)
+    try:
+        frames = _answer_request(request, cache, check_store)
+    except ExactringError as error:  # the requester then asks the store, and sees the cause
+        raise ConnectionError(str(error)) from error
+    with _cork_socket(connection):
+        for frame in frames:
+            connection.send_frame(frame)
+    return lambda peer: serve_requests(peer, receive_request(peer), cache, check_store)
 
 
 @contextmanager
