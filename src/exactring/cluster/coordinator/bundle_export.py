@@ -12,12 +12,11 @@ from exactring.cluster.coordinator.child_calls import call_child, end_child
 from exactring.cluster.coordinator.storage import EventLog
 from exactring.cluster.processes import start_module
 from exactring.cluster.settings import BundleOutput, CoordinatorSettings
-from exactring.datasets.bundle_files import CHECKSUMS_NAME
+from exactring.datasets.bundle_files import CHECKSUMS_NAME, list_file_names
 from exactring.errors import ExactringError, IncompleteCopyError
-from exactring.object_store import S3Path
 from exactring.storage.content_checks import read_file_version
 from exactring.system.background import start_daemon_call
-from exactring.system.files import find_file, walk_files
+from exactring.system.files import find_file
 from exactring.system.path_probe import call_with_probes
 
 EXPORT_MODULE = "exactring.audit.final_export"
@@ -29,8 +28,8 @@ Result = TypeVar("Result")
 
 def read_bundle_versions(directory: Path) -> dict[Path, object]:
     """The result changes if a file is written, added or removed."""
-    paths = directory.rglob("*") if isinstance(directory, S3Path) else walk_files(directory)
-    return {path: read_file_version(path) for path in paths if not path.is_dir()}
+    paths = (directory / name for name in list_file_names(directory))
+    return {path: read_file_version(path) for path in paths}
 
 
 class BundleExporter:
