@@ -2,6 +2,9 @@
 
 import dataclasses
 import errno
+import fnmatch
+import io
+import itertools
 import json
 import os
 import random
@@ -16,12 +19,13 @@ import pytest
 
 from exactring import api
 from exactring.audit.report.page import write_report
+from exactring.audit.report.replay_evidence import read_replay_evidence
 from exactring.audit.run_settings import load_run_settings
 from exactring.audit.verify import verify_bundle
 from exactring.cluster.run_checks import check_run_settings
 from exactring.cluster.settings import RunOptions
 from exactring.datasets import bundle_files
-from exactring.errors import InputError, MismatchError
+from exactring.errors import ExactringError, InputError, MismatchError
 from exactring.job.record_sets import pack_ranges
 from exactring.job.spec import Exclusion
 from exactring.saved_state.bundle import Bundle
@@ -114,3 +118,41 @@ def test_a_run_that_no_bundle_can_hold_is_refused(tmp_path, monkeypatch, name):
     fields = {"job": job} if name == "job" else {"lineage": bytes(10_001)}
     with pytest.raises(InputError, match=f"the {name} has"):
         check_run_settings(dataclasses.replace(run, **fields))
+
+
+@pytest.mark.parametrize("pattern", ["{bundle}/*", "*/replay/*.chunks"])
+def test_no_failed_read_is_a_mismatch(bundle, tmp_path, monkeypatch, pattern):
+    """Each opening of such a file fails in turn, at its first read."""
+    api.replay(bundle, replay := tmp_path / "replay", parallel_intervals=2, threads=1)
+    open_file = io.open
+
+    class FailingFile(io.FileIO):
+        def read(self, *_):
+            raise OSError(errno.EIO, "Input/output error")
+
+        readinto = readall = readline = read
+
+    def open_or_fail(path, mode="r", *arguments, **options):
+        if (
+            mode == "rb"
+            and fnmatch.fnmatch(str(path), pattern.format(bundle=bundle))
+            and next(counter) == index
+        ):
+            return FailingFile(path)
+        return open_file(path, mode, *arguments, **options)
+
+    monkeypatch.setattr("builtins.open", open_or_fail)
+    monkeypatch.setattr(io, "open", open_or_fail)
+    for index in itertools.count():
+        counter = itertools.count()
+        try:
+            if "replay" in pattern:
+                opened = Bundle(bundle)
+                read_replay_evidence(replay, opened.job, list(opened.read_entries()), opened)
+            else:
+                verify_bundle(bundle)
+        except ExactringError as error:
+            assert error.exit_code != MismatchError.exit_code, error
+        if next(counter) <= index:
+            break
+    assert index > 2

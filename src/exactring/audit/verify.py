@@ -33,6 +33,7 @@ from exactring.job.layout import Layout
 from exactring.job.spec import Direction, Job
 from exactring.numerics.model.checks.bounds import prove_bounds
 from exactring.numerics.objectives.registry import get_objective
+from exactring.object_store.transient_errors import is_transient_error
 from exactring.saved_state.bundle import (
     EVENTS_NAME,
     MAX_EVENT_LOG_BYTES,
@@ -294,6 +295,8 @@ def _check_job(bundle: Bundle, first_entry: LedgerEntry) -> None:
             raise InputError("its data summary is not that of its synthetic source")
         prove_bounds(job, Layout(job))  # no run starts without it, so neither could a replay
     except (InputError, OverflowRefusal) as error:
+        if is_transient_error(error):
+            raise
         raise MismatchError(f"the job of {bundle.directory} is inconsistent: {error}") from error
 
 

@@ -1,5 +1,6 @@
 """Reading a published checkpoint from a run's local directories or from its workers."""
 
+import errno
 import logging
 import threading
 import time
@@ -78,8 +79,14 @@ class ChunkReader:
                     raise ChunkUnavailableError(
                         f"no intact copy of chunk {key[0]} of step {self._step} is reachable; "
                         "the run's coordinator and the workers that hold it must be running"
-                    )
+                    ) from self._find_read_error()
                 yield states.pop(key)
+
+    def _find_read_error(self) -> OSError | None:
+        """A copy that could not be read may be intact."""
+        stores = (store for store in self._stores if isinstance(store, CheckpointStore))
+        has_failed = any(store.failed_read_count for store in stores)
+        return OSError(errno.EIO, "a read of a chunk file failed") if has_failed else None
 
     def _read_window(self, keys: list[ChunkKey]) -> dict[ChunkKey, bytes]:
         states = self._read_local(keys)

@@ -83,6 +83,8 @@ def read_bundle_masters(bundle: Bundle, layout: Layout, head: LedgerEntry) -> It
         try:
             model_file = ModelFile(bundle.directory, layout, file)
         except InputError as error:
+            if isinstance(error.__cause__, OSError):  # a failed read says nothing about the file
+                raise
             raise MismatchError(str(error)) from error
         masters = model_file.read_chunks(range(layout.chunk_count))
         yield from check_masters(layout, head, masters, MODEL_FILE_NAME)
