@@ -162,7 +162,10 @@ def test_the_bundle_of_another_job_does_not_complete_a_stopped_one(original, tmp
         assert coordinator.wait(COMMAND_TIMEOUT_S) == 1
 
 
-def test_a_bundle_that_is_damaged_before_the_last_backup_releases_no_worker(tmp_path, monkeypatch):
+@pytest.mark.parametrize("name", ["model.safetensors", "SHA256SUMS"])
+def test_a_bundle_that_is_damaged_before_the_last_backup_releases_no_worker(
+    tmp_path, monkeypatch, name
+):
     job, bundle, run = write_job_file(tmp_path / "job.toml"), tmp_path / "bundle", tmp_path / "run"
     monkeypatch.setenv("EXACTRING_FAILPOINTS", str(tmp_path))
     (failpoint := tmp_path / "backup.before_manifest").write_text("block")
@@ -171,7 +174,7 @@ def test_a_bundle_that_is_damaged_before_the_last_backup_releases_no_worker(tmp_
         coordinator, url = start_coordinator(stack, job, run, *options, "--exit-when-done")
         machines = [start_machine(stack, url, tmp_path / x, "--exit-when-done") for x in "ab"]
         wait_until(lambda: list_events(run, "export_completed"), COMMAND_TIMEOUT_S)
-        flip_bit(bundle / "model.safetensors", -1)
+        flip_bit(bundle / name, -2)
         failpoint.unlink()
         assert coordinator.wait(COMMAND_TIMEOUT_S) == 5
         assert "damaged bundle" in list_events(run, "export_failed")[-1]["reason"]
@@ -262,3 +265,18 @@ def test_a_store_inside_a_bundle_is_refused(ended, tmp_path):
     ) as coordinator:
         wait_until(lambda: coordinator.poll() is not None or (ended.bundle / "db").exists())
         assert coordinator.poll() == 2
+
+
+@pytest.mark.parametrize("keeps_run_directory", [True, False])
+def test_a_ring_replay_is_repeated_after_its_machines_have_exited(
+    original, tmp_path, keeps_run_directory
+):
+    options = "--exit-when-done", "--parallel-intervals", 1, "--failure-timeout", 2
+    options += () if keeps_run_directory else ("--store", f"sqlite://{tmp_path}/store.sqlite")
+    with ExitStack() as stack:
+        coordinator, url = start_coordinator(stack, original.bundle, tmp_path / "run", *options)
+        machines = [start_machine(stack, url, tmp_path / x, "--exit-when-done") for x in "ab"]
+        assert [item.wait(COMMAND_TIMEOUT_S) for item in (coordinator, *machines)] == [0, 0, 0]
+    run = tmp_path / ("run" if keeps_run_directory else "standby")
+    arguments = "coordinator", original.bundle, "--run-dir", run, "--listen", "127.0.0.1:0"
+    assert run_json_command(*arguments, *options)["verdict"] == "complete"

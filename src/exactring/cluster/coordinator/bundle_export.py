@@ -12,7 +12,12 @@ from exactring.cluster.coordinator.child_calls import call_child, end_child
 from exactring.cluster.coordinator.storage import EventLog
 from exactring.cluster.processes import start_module
 from exactring.cluster.settings import BundleOutput, CoordinatorSettings
-from exactring.datasets.bundle_files import CHECKSUMS_NAME, list_file_names
+from exactring.datasets.bundle_files import (
+    CHECKSUMS_NAME,
+    SIGNATURE_SUFFIX,
+    SIGNER_NAME,
+    list_file_names,
+)
 from exactring.errors import ExactringError, IncompleteCopyError
 from exactring.storage.content_checks import read_file_version
 from exactring.system.background import start_daemon_call
@@ -28,8 +33,9 @@ Result = TypeVar("Result")
 
 def read_bundle_versions(directory: Path) -> dict[Path, object]:
     """The result changes if a file is written, added or removed."""
-    paths = (directory / name for name in list_file_names(directory))
-    return {path: read_file_version(path) for path in paths}
+    names = list_file_names(directory) | {CHECKSUMS_NAME}
+    names |= {CHECKSUMS_NAME + SIGNATURE_SUFFIX} if SIGNER_NAME in names else set()
+    return {directory / name: read_file_version(directory / name) for name in names}
 
 
 class BundleExporter:

@@ -18,6 +18,7 @@ from exactring.cluster.coordinator.backups import check_backup_path
 from exactring.cluster.coordinator.bundle_export import BundleExporter
 from exactring.cluster.coordinator.candidate import Candidate
 from exactring.cluster.coordinator.driver import LeaderDriver, TermEndedError
+from exactring.cluster.coordinator.finished_replay import wait_for_finished_replay
 from exactring.cluster.coordinator.forwarding import Forwarder
 from exactring.cluster.coordinator.http_api import HttpApi
 from exactring.cluster.coordinator.job_guard import JobGuard, find_directory_problem
@@ -166,6 +167,13 @@ async def _serve_requests(
             tasks.append(asyncio.create_task(_require_workers(settings.run, candidate)))
         elif settings.output is not None:
             tasks.append(asyncio.create_task(exporter.wait_for_earlier_bundle(settings.output)))
+        if (
+            settings.exit_when_done
+            and settings.run.replay_id
+            and not settings.run.expected_machines
+        ):
+            replay_end = wait_for_finished_replay(settings.run, candidate, storage, event_log)
+            tasks.append(asyncio.create_task(replay_end))
         if settings.run.validation_inputs:
             tasks.append(asyncio.create_task(candidate.validator.run(lambda: candidate.driver)))
         if settings.store_url is not None:
