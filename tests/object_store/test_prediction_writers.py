@@ -159,3 +159,14 @@ def test_command_without_a_scheduler_replaces_a_directory(
     expected = write_scores(output, 1, scheduler=None)
     assert pq.read_table(pa.py_buffer(output.read_bytes()))["id"].to_pylist() == expected
     assert [path for path in output.parent.rglob("*") if path.is_file()] == [output]
+
+
+def test_part_above_the_limit_of_one_copy_is_copied_in_parts(
+    server, root, write_scores, monkeypatch
+):
+    monkeypatch.setattr("exactring.object_store.operations.MAX_COPY_BYTES", 800, raising=False)
+    output = root / "scores.parquet"
+    server.inject_fault = lambda request: (
+        (400, "InvalidRequest") if request.kind == "PUT" and "/part-" in request.key else None
+    )
+    assert write_scores(output, 0) == read_keys(server, output)

@@ -144,6 +144,7 @@ def check_dataset_output(output: Path) -> None:
 def _move_dataset(staging: Path, output: Path) -> None:
     target = output.resolve()
     _delete_other_files(staging, _PART_NAME, list_part_names(staging))
+    apply_directory_mode(staging)
     if _check_existing_dataset(output, staging) or staging.parent.parent == target:
         names = {path.name for path in staging.iterdir()}
         if content := encode_update_checksums(target, staging):
@@ -161,6 +162,15 @@ def _move_dataset(staging: Path, output: Path) -> None:
         staging.rename(target)
         sync_directory(target)
         sync_directory(target.parent)
+
+
+def apply_directory_mode(directory: Path) -> None:
+    """Give the files that Dask workers wrote with their umask the mode of this command's files."""
+    mode = directory.stat().st_mode & 0o666
+    for path in directory.iterdir():
+        if path.stat().st_mode & 0o666 != mode:
+            with suppress(PermissionError):  # another user's worker decides for its files
+                path.chmod(mode)
 
 
 def _delete_other_files(directory: Path, pattern: re.Pattern[str], kept_names: Set[str]) -> None:

@@ -29,6 +29,7 @@ _FIRST_BACKOFF_S = 0.2
 _PART_BYTES = 16 << 20
 _UPLOAD_THREAD_COUNT = 8
 _PAGE_SIZE = 1000
+MAX_COPY_BYTES = 5 * 10**9  # S3's limit for one CopyObject
 _S3_ETAG = re.compile(r"[0-9a-fA-F]{32}(-\d+)?")  # a web server's has the file's time and size
 WRITER_KEY = "exactring-writer"
 
@@ -275,11 +276,21 @@ def write_object(
         client.put_object(Bucket=name.bucket, Key=name.key, Body=content, **(conditions or {}))
 
 
-def copy_object(source: ObjectName, target: ObjectName) -> None:
-    """Copy at most 5 GB inside the store."""
+def copy_object(source: ObjectVersion, target: ObjectName) -> None:
+    """Copy inside the store, in parts if one request may not."""
+    from boto3.s3.transfer import TransferConfig
+
     with open_client(str(target), WRITE_LIMITS) as client:
-        origin = {"Bucket": source.bucket, "Key": source.key}
-        client.copy_object(Bucket=target.bucket, Key=target.key, CopySource=origin)
+        origin = {"Bucket": source.name.bucket, "Key": source.name.key}
+        if source.st_size <= MAX_COPY_BYTES:
+            client.copy_object(Bucket=target.bucket, Key=target.key, CopySource=origin)
+            return
+        config = TransferConfig(
+            multipart_threshold=MAX_COPY_BYTES,
+            multipart_chunksize=MAX_COPY_BYTES // 8,
+            use_threads=False,
+        )
+        client.copy(origin, target.bucket, target.key, Config=config)
 
 
 def delete_object(name: ObjectName, conditions: dict[str, str] | None = None) -> None:

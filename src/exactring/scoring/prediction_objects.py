@@ -77,7 +77,7 @@ def _replace_objects(sources: Sequence[S3Path], output: S3Path) -> None:
         replaced = {*_split_markers(_list_objects(output))[1]}
         _copy_objects(sources, targets)
         listed = _check_targets(sources, targets, output)
-    except ExactringError:
+    except (ExactringError, FileNotFoundError):
         try:
             _check_sources(sources, output)
         except InputError:  # after any other error, a delayed copy may still add a part
@@ -149,8 +149,8 @@ def _check_targets(
 def _copy_objects(sources: Sequence[S3Path], targets: Sequence[S3Path]) -> None:
     """The client copies, so that no request is under way when it returns or raises."""
     with ThreadExecutor(_REQUEST_THREAD_COUNT, "copy") as executor:
-        names = ([path.object_name for path in paths] for paths in (sources, targets))
-        list(executor.map(copy_object, *names))
+        versions, names = [x.stat() for x in sources], [x.object_name for x in targets]
+        list(executor.map(copy_object, versions, names))
 
 
 def _delete_objects(paths: Iterable[S3Path]) -> None:

@@ -16,7 +16,7 @@ import msgspec
 from exactring.engines.engine import Engine
 from exactring.engines.shared_files import create_task_directory
 from exactring.errors import InputError
-from exactring.ingest.dataset_output import is_io_error
+from exactring.ingest.dataset_output import apply_directory_mode, is_io_error
 from exactring.object_store import S3Path, is_directory
 from exactring.object_store.temporary_objects import (
     discard_directories_or_warn,
@@ -114,6 +114,7 @@ def commit_parts(parts: Sequence[Part], directory: Path, output: Path, empty_par
         create_directory(path)
     for name, part in names.items():
         (directory / part.name).rename(staging / name)
+    apply_directory_mode(staging)
     sync_directory(staging)
     with suppress(FileNotFoundError):
         output.rename(replaced / output.name)
