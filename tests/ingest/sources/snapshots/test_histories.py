@@ -179,3 +179,23 @@ def test_metadata_file_of_a_failed_last_commit_is_not_read(root):
     assert len(table.refresh().scan().to_arrow()) == 10
     with suppress(InputError):
         assert read_ids(root) == list(range(10))
+
+
+@pytest.mark.parametrize("is_delta", [False, True])
+@pytest.mark.parametrize(
+    "name",
+    [".hoodie/{}000.commit", ".hoodie/timeline/{0}000_{0}001.deltacommit", "snapshot/snapshot-7"],
+)
+def test_table_that_hudi_or_paimon_has_continued_is_refused(root, is_delta, name):
+    def write_commit(time_s):
+        path = root / name.format(time.strftime("%Y%m%d%H%M%S", time.gmtime(time_s)))
+        path.parent.mkdir(parents=True, exist_ok=True)
+        path.write_text(json.dumps({"timeMillis": int(time_s * 1000)}))
+        return path
+
+    write_deltalake(root, build_loans(0, 10)) if is_delta else create_table(root, 1)
+    write_commit(time.time() - 86_400)
+    assert read_ids(root) == list(range(10))
+    path = write_commit(time.time() + 86_400)
+    with pytest.raises(InputError, match=f"two histories, of which {path} is later"):
+        read_rows(root)

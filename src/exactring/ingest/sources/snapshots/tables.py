@@ -11,6 +11,7 @@ from typing import NamedTuple
 
 from exactring.errors import ExactringError, InputError
 from exactring.ingest.sources.file_versions import FileVersion, read_file_version
+from exactring.ingest.sources.snapshots.later_writers import check_later_writers
 from exactring.ingest.sources.snapshots.metadata_listing import list_metadata
 from exactring.ingest.sources.snapshots.values import DataFile, Deletions, SnapshotChoice
 from exactring.ingest.sources.source import Source, Warn, build_natural_key
@@ -60,6 +61,8 @@ def list_snapshot(kind: TableKind, path: Path, choice: SnapshotChoice, warn: War
     with require_extra(kind.format, subject):
         module = importlib.import_module(f"{__package__}.{module_name}")
     try:
+        if choice.snapshot_id is None and not path.match(ICEBERG.metadata_pattern):
+            check_later_writers(path, kind.format)
         files: list[DataFile] = list(module.list_data_files(path, choice, warn))
     except BaseException as error:  # neither library has one base class for its errors
         is_panic = type(error).__name__ == "PanicException"  # of deltalake, as after a fork
