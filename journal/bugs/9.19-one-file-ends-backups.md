@@ -6,8 +6,6 @@
 
 **Cause.** Each attempt began by reading all of them, and only a successful attempt replaced any. The marker had no checksum.
 
-**Fix.** A manifest with a media error is skipped if its second copy or a later one is readable; otherwise the read still fails, so that no reader goes back. An unreadable marker, ledger or event log is replaced or skipped. The marker has a checksum, and an unknown version without one counts as damage.
+**Fix.** A manifest with a media error is skipped if its second copy or a later one is readable; otherwise the read still fails, so that no reader goes back. A writer also skips the single newest manifest of an earlier release. An unreadable marker, ledger or event log is replaced or skipped. The marker has a checksum, and an unknown version without one counts as damage.
 
-**Tests.** `test_one_unreadable_file_stops_no_backup`, `test_no_flipped_bit_of_the_marker_blocks_the_backup`.
-
-**Limit.** If the only newest manifest of an earlier release is unreadable, backups fail with its name until it is removed.
+**Tests.** `test_one_unreadable_file_stops_no_backup`, `test_an_unreadable_manifest_without_a_copy_fails_readers_but_no_writer`, `test_no_flipped_bit_of_the_marker_blocks_the_backup`.

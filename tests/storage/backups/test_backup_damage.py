@@ -153,3 +153,23 @@ def test_a_late_deletion_of_blobs_that_are_needed_again_leaves_the_backup_comple
     status = open_run(backup).read_status()
     assert (status.backup_step, status.backup_error) == (5, None)
     assert api.export(backup, tmp_path / "bundle").job_hash == status.job_hash
+
+
+def test_an_unreadable_manifest_without_a_copy_fails_readers_but_no_writer(
+    original, backup, tmp_path, monkeypatch
+):
+    *_, path, copy_path = sorted((backup / "manifests").iterdir())
+    copy_path.unlink()  # as an earlier release left it
+    job, run = original / "job.toml", tmp_path / "run"
+    with ExitStack() as stack:
+        coordinator, url = start_coordinator(
+            stack, job, run, "--until-step", 25, "--exit-when-done"
+        )
+        for name in "ab":
+            start_machine(stack, url, tmp_path / name)
+        assert coordinator.wait(COMMAND_TIMEOUT_S) == 0
+        use_prelude(monkeypatch, build_read_fault(path))
+        assert path.name in run_command("status", backup, exit_code=1).stderr
+        options = "--backup", backup, "--exit-when-done", "--listen", url.removeprefix("http://")
+        assert start_coordinator(stack, job, run, *options)[0].wait(COMMAND_TIMEOUT_S) == 0
+    assert open_run(backup).read_status().backup_step == 40

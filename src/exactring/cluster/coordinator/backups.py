@@ -83,7 +83,7 @@ class BackupScheduler:
         self._event_log, self._send = event_log, send
         self._writer: BackupWriter | None = None
         if path := get_backup_path(settings.run):
-            store = BackupStore(path)
+            store = BackupStore(path, is_writer=True)
             self._writer = BackupWriter(
                 store, settings, leader, ledger_check=ledger_check, event_log=event_log, send=send
             )

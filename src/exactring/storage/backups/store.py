@@ -114,8 +114,8 @@ def _describe_revision(record: CommitRecord) -> tuple[object, ...]:
 class BackupStore:
     """Its methods raise OSError for a directory, and StoreUnavailableError for an object store."""
 
-    def __init__(self, directory: Path) -> None:
-        self.directory = directory
+    def __init__(self, directory: Path, is_writer: bool = False) -> None:
+        self.directory, self._is_writer = directory, is_writer
         self.checkpoints = ShardStore(directory / CHECKPOINTS_NAME)
         self.blobs = open_run_blobs(directory)
         # One damaged file must not cost a backup what no dataset can replace.
@@ -137,6 +137,8 @@ class BackupStore:
         marker = _Marker(BACKUP_FORMAT_VERSION, hash_job_settings(job))
         names = list_files(self.directory).keys() - {"lost+found"}
         (stored_marker, is_backup), manifests = self._read_marker(), list(self.read_manifests())
+        if stored_marker is None and not manifests and self._is_writer:
+            list(BackupStore(self.directory).read_manifests())  # raises if that job is unknown
         if names and not (manifests or is_backup or self._is_claimed):
             raise InputError(f"--backup {self.directory} is neither empty nor a backup")
         newest, problem = None, None
@@ -165,8 +167,9 @@ class BackupStore:
         """Yield the well-formed manifests, or those of step, from the newest to the oldest.
 
         One with a media error is skipped only if another of its step or a later one is readable.
+        A writer also skips a single one, which earlier releases had no copy of unless for an edit.
         """
-        failed_step, read_error, has_result = -1, None, False
+        failed_step, read_error, has_result, may_skip = -1, None, False, self._is_writer
         for named_step, _, path in reversed(self._list_manifests()):
             if step not in (None, named_step):
                 continue
@@ -178,10 +181,10 @@ class BackupStore:
                 if not is_media_error(error):
                     raise
                 _logger.warning("cannot read %s: %s", path, error)
-                failed_step, read_error = (
-                    named_step,
-                    OSError(error.errno, error.strerror, str(path)),
-                )
+                if not may_skip:
+                    failed_step = named_step
+                    read_error = OSError(error.errno, error.strerror, str(path))
+                may_skip = False
                 continue
             if manifest:
                 has_result = True
