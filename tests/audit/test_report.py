@@ -286,12 +286,24 @@ def test_stability_index_has_the_keys_that_a_later_week_added(tmp_path, has_data
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it stored only the rounded range")
-def test_released_dataset_has_a_valid_training_window(tmp_path, monkeypatch):
+@pytest.mark.parametrize(
+    ("last_day", "stored_day"),
+    [
+        (20230331, "20230332"),
+        pytest.param(
+            20230329,
+            "20230328",
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="20230328 has the same float32"
+            ),
+        ),
+    ],
+)
+def test_released_dataset_has_a_valid_training_window(tmp_path, monkeypatch, last_day, stored_day):
     monkeypatch.setattr(
         "exactring.ingest.distributions.training_statistics.describe_time_ranges",
-        lambda *_: {"opened": ("20221032", "20230332")},  # as commit e7e2432 stored it
+        lambda *_: {"opened": ("20221032", stored_day)},  # as commit e7e2432 stored it
     )
-    rows = build_loans(60, 1).append_column("opened", pa.array([20221031, 20230331] * 30))
+    rows = build_loans(60, 1).append_column("opened", pa.array([20221031, last_day] * 30))
     write_report(train_bundle(rows, tmp_path, numeric=["opened"]), tmp_path / "a.html")
-    assert "20230332" not in Page(tmp_path / "a.html").text
+    assert f"20221031{last_day}" in Page(tmp_path / "a.html").text

@@ -99,7 +99,6 @@ def test_zero_fraction_of_a_comma_separated_file_is_its_integer(preparer):
     assert result.manifest.preprocessing.categorical_columns[0].cardinality == 4
 
 
-@expect_failure("a week counts as a date that is not in ISO form", InputError)
 def test_job_on_a_dataset_of_format_1_excludes_a_range_of_weeks(preparer):
     select_rows(
         preparer, [f"2019-W{week}" for week in range(37, 43)], keys=["id"], format_version=1

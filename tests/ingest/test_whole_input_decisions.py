@@ -175,3 +175,11 @@ def test_evaluate_takes_the_options_of_prepare(preparer, caplog):
         assert actual.row_count == expected.included_count < expected.record_count
         assert actual.positive_count == expected.positive_count
     assert "only in their spelling: 'T'" in caplog.text
+
+
+def test_later_dataset_may_declare_a_missing_value_of_its_only_label(preparer):
+    preparer.prepare_text(text := "age,default\n20,0\n30,1\n40,0\n")
+    options = {"missing_values": ["default=open"], "preprocessing": preparer.output}
+    filters = [exclude_values("default", "")]
+    result = preparer.prepare_text(f"{text}30,open\n", excluded_filters=filters, **options)
+    assert list_excluded(result) == [3]

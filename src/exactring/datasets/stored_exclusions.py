@@ -140,6 +140,7 @@ def subtract_items(
     items: Iterable[StoredExclusion], removed: Iterable[StoredExclusion]
 ) -> tuple[StoredExclusion, ...]:
     """Return items without the ranges and the digests that removed has for the same column."""
+    removed = (msgspec.structs.replace(item, record_count=0) for item in removed)
     digests = {_identify_item(item): item.digest_array for item in merge_exclusions(removed)}
     remaining = []
     for item in items:

@@ -32,7 +32,7 @@ class ParentPackage:
         """Return options with the stored ones as defaults, and the rules for reading values."""
         stored, date_rules = self.files.preprocessing, self.schema.date_rules
         given = build_value_rules(options, keeps_thousands=self.schema.applies_mark_to_keys)
-        options = self.files.adopt_columns(options, given, date_rules, adds_texts=True)
+        options = self.files.adopt_columns(options, given, date_rules, adds_missing_values=True)
         has_same_weight = normalize_name(options.weight or "") == stored.weight
         scaled = stored.rules if has_same_weight and options.weight_scale is None else given
         added = {*given.missing_values} - {*stored.rules.missing_values}

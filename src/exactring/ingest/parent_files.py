@@ -53,12 +53,6 @@ _VOCABULARY_DEFAULTS = {
 }
 
 
-def is_target_missing_value(rule: str, options: PrepareOptions) -> bool:
-    """Return whether rule, of ValueRules.missing_values, names a column of the target matrix."""
-    names = map(normalize_name, options.get_target_kinds())
-    return options.has_target_matrix and rule.rpartition("=")[0] in names
-
-
 def _describe_rules(rules: ValueRules) -> dict[str, set[str]]:
     """Formats 1 to 3 stored a directive like %X as it was given, and format 4 its expansion."""
     formats = filter(None, (rules.date_format, *(rules.other_date_formats or ())))
@@ -98,21 +92,19 @@ class ParentFiles:
         options: PrepareOptions,
         rules: ValueRules,
         date_rules: ValueRules,
-        adds_texts: bool = False,
+        adds_missing_values: bool = False,
     ) -> PrepareOptions:
         """Refuse options that contradict the stored features, and default the others to theirs.
 
         rules are those of options, and date_rules has the stored spellings of dates. With
-        adds_texts, a feature may gain a missing value that training would have refused.
+        adds_missing_values, a target may gain any, and a feature one that training refuses.
         """
         stored = self.preprocessing
         expected = copy_date_rules(date_rules, stored.rules)
         self._check_rules(expected, rules)
         for rule in (x for x in rules.missing_values if x not in expected.missing_values):
-            if not (
-                is_target_missing_value(rule, options)
-                or (adds_texts and self._is_new_text(rule, expected))
-            ):
+            is_target = rule.rpartition("=")[0] in map(normalize_name, options.get_target_kinds())
+            if not (adds_missing_values and (is_target or self._is_new_text(rule, expected))):
                 raise InputError(
                     f"{self.directory} was prepared with other missing values than "
                     f"--missing-value {rule}: {list(expected.missing_values)}. A later dataset can "

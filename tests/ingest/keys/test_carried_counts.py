@@ -10,7 +10,11 @@ import pytest
 from exactring.compat import job_loading
 from exactring.datasets import manifest
 from exactring.datasets.lineage_revisions import merge_lineages
-from exactring.datasets.stored_exclusions import StoredExclusion, StoredExclusions
+from exactring.datasets.stored_exclusions import (
+    StoredExclusion,
+    StoredExclusions,
+    list_dataset_items,
+)
 from exactring.errors import InputError
 from tests.support.exclusions import exclude_range, write_bundle_preprocessing, write_job_file
 from tests.support.ingest.weekly_keys import build_key_table, prepare_week
@@ -119,3 +123,11 @@ def test_manifest_is_not_decoded_for_each_exclusion(preparer):
             job_loading.collect_value_exclusions(path, preparer.output, [])
         counts.append(spy.call_count)
     assert counts[0] == counts[1]
+
+
+def test_dataset_items_lack_each_sample_of_a_job():
+    samples = tuple(
+        StoredExclusion(column="id", kind="sample", digests=bytes([count] * 16), record_count=count)
+        for count in (1, 4)
+    )
+    assert list_dataset_items(StoredExclusions(items=samples, job_items=samples)) == ()

@@ -409,9 +409,6 @@ def test_date_category_loses_its_embedding_row_in_any_spelling(preparer):
     assert preparer.result.manifest.preprocessing.categorical_columns[0].cardinality == 4
 
 
-@pytest.mark.xfail(
-    strict=True, reason="an earlier release stored no shapes and no key's date order"
-)
 @pytest.mark.parametrize(
     ("keys", "changed"),
     [

@@ -229,3 +229,19 @@ def test_warm_start_does_not_take_the_lift_of_another_key(preparer):
     prepare_week(preparer, [keys], preprocessing=dataset, lifted_exclusions=["id=aB1005"])
     with pytest.raises(InputError, match="excludes values of column 'id'"):
         plan_warm_start(preparer.output, bundle)
+
+
+def test_job_refuses_the_exact_digits_of_a_float32_key_in_text(preparer):
+    section = 'column = "id"\nvalues = [1000, 100000016]'
+    prepare_week(preparer, [[1000, 100000020, 2000, 3000]])
+    with pytest.raises(InputError, match="float32 key 100000020"):
+        list_job_excluded(preparer.output, section)
+    prepare_week(preparer, [[1000, 100000020, 100000021, 3000]])
+    assert list_job_excluded(preparer.output, section) == [0]
+
+
+def test_lift_of_an_absent_variant_is_reported(preparer):
+    keys = [[f"L{number}" for number in NUMBERS]]
+    prepare_week(preparer, keys, "L1007")
+    assert prepare_week(preparer, keys, lifted_exclusions=["id=l1007"]) == [7]
+    assert "includes no record" in str(preparer.result.warnings)

@@ -70,7 +70,10 @@ def collect_model_facts(source: Source, model: SavedModel, sample: Batch | None)
                 stored = read_distributions(directory, job.data.dataset_hash or "")
             columns, time_ranges = (
                 manifest.preprocessing.numeric_columns,
-                stored.time_ranges if stored else {},
+                {
+                    name: (_clamp_day(first), _clamp_day(last))
+                    for name, (first, last) in (stored.time_ranges if stored else {}).items()
+                },
             )
             rows = sample or (
                 build_baseline(
@@ -95,6 +98,13 @@ def collect_model_facts(source: Source, model: SavedModel, sample: Batch | None)
             for index in indices
         ]
     return ModelFacts(curves, 0 if sample is None else len(rows.levels), time_ranges, targets)
+
+
+def _clamp_day(text: str) -> str:
+    """Commit e7e2432 stored a date like 20230331 as its float32, which is 20230332."""
+    if not re.fullmatch(r"(?:19|20)\d\d(?:0[1-9]|1[0-2])(?:00|32)", text):
+        return text
+    return text[:-2] + ("01" if text.endswith("00") else "31")
 
 
 def _compute_response(

@@ -211,7 +211,7 @@ class _ColumnAccount:
         if has_carried or (has_new_misses and stored.profile):
             change = change or comparison.find_change(self._count_absent_rows() + new_miss_count)
         if is_first_conversion := stored.is_converted and not stored.value_sample:
-            change = change or self._check_converted_keys(comparison, has_losses)
+            change = change or self._check_converted_keys(comparison, has_losses, is_key)
         is_unverified = stored.has_unverified_exclusions or (
             stored.has_unmatched_keys and self._has_job_exclusions()
         )
@@ -262,6 +262,11 @@ class _ColumnAccount:
         counts = {x: max(0, count - total.lifted_counts.get(x, 0)) for x, count in earlier.items()}
         values = lifted_rows[:, 1] & VALUE_BITS
         found = values[[row for row in total.lifted_rows if row >= 0]]
+        if len(lifted_rows) == 0 and not any(total.lifted_counts.values()):
+            self._warn(
+                f"--lift-exclusion on column {self.column.name!r} includes no record: its value is "
+                "only a variant of an excluded one, which stays excluded"
+            )
         if not (absent_count := len(np.setdiff1d(values[values > 0], found))):
             return counts
         count = max(0, counts.get(VALUES, 0) - absent_count)  # each had at least one record
@@ -273,9 +278,18 @@ class _ColumnAccount:
             )
         return counts | {VALUES: min(count, total.carried_count)}
 
-    def _check_converted_keys(self, comparison: KeyComparison, has_losses: bool) -> Change | None:
+    def _check_converted_keys(
+        self, comparison: KeyComparison, has_losses: bool, is_key: bool
+    ) -> Change | None:
         """Without a sample of the excluded keys, any key of a new form may be one of them."""
         total, has_new_forms = self._total, comparison.has_new_forms()
+        if is_key and (keys := total.examples.get("affixed")):
+            return Change("that contain a key that an earlier release excluded", keys)
+        has_order = self.column.stored.date_order or total.examples.get("ordered")
+        if not has_order and (keys := total.examples.get("unordered")):
+            return Change(
+                "that an earlier release excluded without an order of day and month", keys
+            )
         if self.column.stored.profile:
             may_be_changed = has_new_forms and (has_losses or bool(total.renamed_indices))
         else:

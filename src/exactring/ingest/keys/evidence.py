@@ -32,7 +32,12 @@ CountName = Literal[
 ]  # fmt: skip
 # Selected variants, and keys of a new form that only a given value selects. Included keys that have
 # the digits of a known one, are excluded, are an excluded one with an affix, or are as above.
-ExampleName = Literal["variant", "given", "resembling", "returned", "extended", "round", "inexact"]
+# In a first conversion: included keys with an excluded number, and selected dates that show the
+# order of day and month, or are another date in the other order.
+ExampleName = Literal[
+    "variant", "given", "resembling", "returned", "extended", "round", "inexact", "affixed",
+    "ordered", "unordered",
+]  # fmt: skip
 
 
 class ShapeEvidence(NamedTuple):

@@ -8,7 +8,7 @@ import dataclasses
 import itertools
 import logging
 import re
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from decimal import Decimal
 from functools import cached_property, partial
 from pathlib import Path
@@ -33,7 +33,12 @@ from exactring.datasets.stored_notation import copy_date_rules
 from exactring.datasets.stored_schema import read_schema
 from exactring.engines.engine import LocalEngine
 from exactring.errors import InputError, MismatchError
-from exactring.ingest.keys.canonical import parse_key_lines, restore_float32_numbers
+from exactring.ingest.keys.canonical import (
+    MISSING_PREFIX,
+    parse_key_lines,
+    read_numbers,
+    restore_float32_numbers,
+)
 from exactring.ingest.keys.digest_tables import (
     DigestTable,
     Rows,
@@ -62,6 +67,7 @@ from exactring.ingest.sources.chunk import Column, Mask
 from exactring.ingest.values.dates import list_date_formats
 from exactring.ingest.values.keys import list_global_codes, match_amounts, match_other_currencies
 from exactring.ingest.values.notation import FixedNotation
+from exactring.ingest.values.numbers import match_pattern
 from exactring.ingest.values.text import build_text_array
 from exactring.job.arrays import Int64Array
 from exactring.numerics.sampling.excluded_records import ExcludedRecords
@@ -131,9 +137,9 @@ class JobDataset:
         return bool(self._lineage and not self._lineage.options.get("excluded_rows"))
 
     @property
-    def names_periods(self) -> bool:
-        """A run on a dataset of reader version 5 must find its stored values again."""
-        return not self._lineage or self._lineage.dialect.get("reader_version") != 5
+    def has_reader_5(self) -> bool:
+        """A run on such a dataset must still load, and find its stored values again."""
+        return bool(self._lineage and self._lineage.dialect.get("reader_version") == 5)
 
     def load_table(self, name: str) -> Rows:
         if name not in self._tables:
@@ -200,6 +206,7 @@ def select_job_records(dataset: JobDataset, column_filter: ColumnFilter) -> JobS
         )
     if is_missed.any():
         messages.append(given.describe_misses(is_missed))
+        _refuse_exact_float32(dataset, name, itertools.compress(given.values, is_missed))
         for key in itertools.chain(*rounded):
             raise InputError(
                 f"{messages[-1]}. The dataset has keys like {key!r} of which each stands for "
@@ -269,7 +276,7 @@ def _read_job_filter(
     name, preprocessing = normalize_name(column_filter.column), manifest.preprocessing
     kind = _KINDS[key_type := _get_key_type(manifest, name)]
     reading = ValueReading(name, kind, preprocessing.rules, FixedNotation(kind), key_type == "day")
-    reading = reading._replace(names_periods=kind == "date" and dataset.names_periods)
+    reading = reading._replace(names_periods=kind == "date" and not dataset.has_reader_5)
     given = read_filters(reading, [column_filter])
     values = given.digest_values(any(x.name == name for x in preprocessing.categorical_columns))
     items = given.ranges + [StoredExclusion(column=name, kind="missing")] * given.excludes_missing
@@ -310,6 +317,28 @@ def _refuse_ambiguous_texts(
                 f"{start} {text!r}, which is another date with the dataset's --date-format; write "
                 "it as an ISO date, like 2020-01-31, or a period as a range of those"
             )
+
+
+def _refuse_exact_float32(dataset: JobDataset, name: str, missed_values: Iterable[str]) -> None:
+    """A CSV export of a float32 column has 100000020 for the key 100000016."""
+    texts = build_text_array(missed_values)
+    texts = texts.filter(match_pattern(texts, r"^-?[1-9]\d{7,15}$"))
+    texts = texts.filter(pc.equal(texts, read_numbers(Column("", "", texts.cast(pa.float32())))))
+    if len(texts) == 0 or dataset.has_reader_5:
+        return
+    index = [item.name for item in dataset.manifest.key_columns].index(name)
+    found: list[tuple[str, str]] = []
+    for _, lines in KeyFile(dataset.directory, dataset.manifest, index).iterate_keys():
+        keys = lines.filter(pc.invert(pc.starts_with(lines, MISSING_PREFIX)))
+        if (exact := restore_float32_numbers(keys)).null_count:
+            return  # no float32 has that key
+        is_found = pc.is_in(exact, texts)
+        found += zip(*(x.filter(is_found)[:1].to_pylist() for x in (exact, keys)), strict=True)
+    for value, key in found:
+        raise InputError(
+            f"the exclusion on column {name!r} has {value}, which matches no record, but is the "
+            f"exact value of the float32 key {key}; if they are the same key, write {key}"
+        )
 
 
 def _check_currencies(

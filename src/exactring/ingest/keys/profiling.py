@@ -10,7 +10,13 @@ import pyarrow.compute as pc
 from exactring.datasets.stored_keys import ROW_BYTES, KeyProfile
 from exactring.ingest.keys.canonical import ColumnKeys
 from exactring.ingest.keys.counters import remove_sentinels
-from exactring.ingest.keys.digest_tables import Rows, decode_rows, find_rows, sort_rows
+from exactring.ingest.keys.digest_tables import (
+    Rows,
+    decode_rows,
+    digest_texts,
+    find_rows,
+    sort_rows,
+)
 from exactring.ingest.keys.evidence import (
     MAX_AFFIX_COUNT,
     MAX_LAYOUT_COUNT,
@@ -18,6 +24,7 @@ from exactring.ingest.keys.evidence import (
     ColumnEvidence,
     ContainingKey,
     CountName,
+    ExampleName,
     LayoutEvidence,
     ShapeEvidence,
 )
@@ -37,6 +44,7 @@ from exactring.ingest.keys.shapes import (
 )
 from exactring.ingest.keys.times import DAY_LENGTH
 from exactring.ingest.sources.chunk import Mask, convert_to_mask, convert_to_numpy
+from exactring.ingest.values.dates import DAY_OR_MONTH_FIRST
 from exactring.ingest.values.numbers import match_pattern
 from exactring.job.arrays import Int64Array
 
@@ -46,6 +54,8 @@ _MIN_CODE_AFFIX_COUNT = 32  # two hexadecimal digits give 43
 _MAX_STRAY_SHARE = 0.01  # of the rows
 _ADJACENT_OFFSETS = np.arange(1, 6)
 _MAX_PREFIX_LENGTH = 32
+_MONTH_COUNT = 12
+_AFFIXED_PATTERNS = r"^\pL+(\d+)$", r"^(\pL*\d+)\pL+$"  # LN7 and 7A for 7, and L7A for L7
 _MAX_NUMBER_DIGIT_COUNT = 18  # of an int64
 
 
@@ -157,6 +167,8 @@ def profile_keys(
         evidence.selected_sample = thin_sample(described.entries[has_value]).tobytes()
         was_selected = find_rows(decode_rows(column.stored.value_sample), described.entries)[1]
         evidence.examples["returned"] = list_examples(keys, was_selected & is_included)
+        if not (column.stored.profile or column.stored.value_sample):
+            evidence.examples |= _list_conversion_examples(column, keys, is_included, has_value)
     if len(known) > 0:
         evidence.found_indices = frozenset(rows[is_known[has_digits]].tolist())
         is_compared = is_included & ~np.isin(layouts[1], _list_chance_frames(profile))
@@ -173,6 +185,31 @@ def profile_keys(
                 column, keys, described, is_compared, is_resembling, ~has_known_affix
             )
     return evidence
+
+
+def _list_conversion_examples(
+    column: ColumnPlan, keys: ColumnKeys, is_included: Mask, has_value: Mask
+) -> dict[ExampleName, tuple[str, ...]]:
+    """Without a profile, only the digests of the excluded values can show a changed key."""
+    is_affixed, forms = np.zeros_like(is_included), keys.shortest_forms
+    for pattern in _AFFIXED_PATTERNS:
+        rows = np.flatnonzero(is_included & match_pattern(forms, pattern))
+        cores = pc.replace_substring_regex(forms.take(rows), pattern, r"\1")
+        digests = digest_texts(column.name, cores)
+        is_affixed[rows] |= find_rows(column.carried.load_rows(), digests)[1]
+    dates = pc.extract_regex(keys.keys.filter(has_value), f"^{DAY_OR_MONTH_FIRST}")
+    first, second = (
+        convert_to_numpy(pc.struct_field(dates, name).cast(pa.int64()).fill_null(0))
+        for name in ("first", "second")
+    )
+    is_ordered, is_unordered = np.zeros((2, len(has_value)), np.bool_)
+    is_ordered[has_value] = np.maximum(first, second) > _MONTH_COUNT
+    is_unordered[has_value] = first != second
+    return {
+        "affixed": list_examples(keys, is_affixed),
+        "ordered": list_examples(keys, is_ordered),
+        "unordered": list_examples(keys, is_unordered & ~is_ordered),
+    }
 
 
 def _count_chance_floats(numbers: Int64Array, row_counts: Int64Array) -> int:

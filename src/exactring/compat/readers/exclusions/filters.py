@@ -34,6 +34,7 @@ _NUMBER = re.compile(r"[-+]?\d+(\.\d+)?([eE][-+]?\d{1,3})?", re.ASCII)
 _INTEGER = re.compile(r"[-+]?\d+", re.ASCII)
 _ISO_DATE = re.compile(r"\d{4}-\d\d-\d\d([ T].+)?", re.ASCII)
 _MONTH_OR_QUARTER = re.compile(r"(19|20)\d\d(-0[1-9]|-1[0-2]|-?(?P<quarter>Q)[1-4])", re.ASCII)
+_ISO_WEEK = r"\d{4}-W\d\d"
 _SHORT_DATE = re.compile(r"\d\d?/\d\d?/\d\d(\d\d)?")
 _DAY_WITH_ZONE = re.compile(r"\d{4}-\d\d-\d\d([Zz]|[-+]\d\d:\d\d)")
 _OPERATORS = {"greater_equal": operator.ge, "less_equal": operator.le}
@@ -179,6 +180,8 @@ def build_range_matcher(column_filter: ColumnFilter) -> Callable[[Column], Mask]
         compare = compare_dates
     elif all(map(_NUMBER.fullmatch, texts.values())):
         compare = _compare_numbers
+    elif all(re.fullmatch(_ISO_WEEK, text) and _is_date(text) for text in texts.values()):
+        compare = _compare_weeks
     elif any(map(_is_date, texts.values())):  # as text, 20/02/2020 is before 21/01/2020
         raise InputError(
             f"the exclusion on column {column_filter.column!r} has the ends "
@@ -201,6 +204,14 @@ def _is_date(text: str) -> bool:
 def compare_texts(column: Column, name: str, bound: str) -> Mask:
     bound = get_canonicalizer(column.rules)(bound)
     return convert_to_mask(pc.call_function(name, [parse_texts(column), bound]))
+
+
+def _compare_weeks(column: Column, name: str, bound: str) -> Mask:
+    """A week like 2019-W38 is included whole."""
+    monday = np.datetime64(int(parse_date(bound, DateRules())), "s").astype("datetime64[D]")
+    return compare_dates(
+        column, name, str(monday + np.timedelta64(6 * (name == "less_equal"), "D"))
+    )
 
 
 def compare_dates(column: Column, name: str, bound: str) -> Mask:

@@ -1,0 +1,11 @@
+# A released dataset's report had the day 32, and its job refused a range of weeks
+
+**Found by** the independent tests of earlier releases; both were expected failures.
+
+**The day.** Commit e7e2432 stored `20230331` as a float32. Only day 31 rounds to 32, and only day 1 to 0, so the report restores those. `20230329` and `20230328` have the same float32, and stay one day apart. `test_released_dataset_has_a_valid_training_window` has both cases.
+
+**The weeks.** The frozen readers took `2019-W38` for a date that is not in ISO form. Such a range now covers the days of its weeks: `test_job_on_a_dataset_of_format_1_excludes_a_range_of_weeks`.
+
+**Not fixed.** Format 1 stored no negative labels, so its model cannot tell a negative `3` from a respelled positive `03`. Readers 1 to 3 stored no hash of an excluded partition's cells.
+
+**Cost.** None.
