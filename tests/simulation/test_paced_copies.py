@@ -87,3 +87,27 @@ def test_end_of_the_job_cancels_the_copies_of_a_replaced_spare_save():
     run_until_step(world, 280)
     run_for(world, world.timeout_s)
     assert {step for item in list_running_copies(world) for step, _ in item.fetches} == {280}
+
+
+@pytest.mark.parametrize("elapsed_share", [0.5, 0.9])
+def test_silent_loss_of_a_source_during_the_pacing_keeps_the_bound(monkeypatch, elapsed_share):
+    monkeypatch.setattr(repair, "MIN_PACED_CHUNK_COUNT", 1)
+    world = create_world(12, 600, stable_count=3, spare_copies=1, archive_interval=1000)
+    world.clock.draw_delay_s = lambda: world.clock.random.uniform(0, 0.004)
+
+    def pause_source():
+        world.copy_delays_s = dict.fromkeys(world.workers, 0.5)  # of the copies at full speed
+        fetch = next(fetch for item in list_running_copies(world) for _, fetch in item.fetches)
+        world.ports[fetch.address[1]].is_paused = True
+
+    def wait_for_pacing(was_pacing):
+        is_pacing = bool(count_paced_copies(world))
+        if is_pacing and not was_pacing and world.clock.now_s > 25:
+            duration_s = max(item.duration_s for item in list_running_copies(world))
+            world.clock.call_later(elapsed_share * duration_s, pause_source)
+        else:
+            world.clock.call_later(0.02, wait_for_pacing, is_pacing)
+
+    wait_for_pacing(True)
+    assert measure_longest_exposure_s(world, 590) <= MAX_RECOMPUTED_S
+    assert any(worker.is_paused for (worker,) in world.workers.values())

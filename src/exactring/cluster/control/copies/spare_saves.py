@@ -29,6 +29,9 @@ MAX_INTERVAL_S = 45.0
 MAX_INTERVAL_IN_TIMEOUTS = 9
 COPY_DURATION_SHARE = 0.25  # of the interval; copies that take longer shorten it by the excess
 PACED_DURATION_SHARE = 0.4  # of the interval, over which large copies are spread
+# Of the interval. Paced copies begin and end this much earlier, so that a source which is lost
+# meanwhile can be noticed and replaced in time.
+PACING_MARGIN_SHARE = 0.15
 # Receiving and serving this much takes 1.7% of a core. A spare save that still lacks copies is not
 # replaced before they could be made at this rate, or a large state might never get them.
 MAX_RECEIVED_BYTES_PER_THREAD_S = 2_000_000
@@ -72,6 +75,7 @@ class SpareSaves:
         self._chosen_at_s = -math.inf  # _newest_at_s of the last choice
         self._previous_chosen_at_s = -math.inf  # and of the one before
         self._copy_duration_s = 0.0  # for which the last choice has lacked copies
+        self._margin_s = 0.0  # once copies have been large enough to be paced
         self._has_released_saves = False  # since the last save
         self._held_byte_counts: Counter[str] = Counter()  # of one save, by machine name
 
@@ -90,9 +94,11 @@ class SpareSaves:
 
         Pacing never makes the previous one older than a full interval and its copies would.
         """
+        self._margin_s = PACING_MARGIN_SHARE * self._max_interval_s
+        max_age_s = (1 + COPY_DURATION_SHARE) * self._max_interval_s - self._margin_s
         due_at_s = min(
             self._chosen_at_s + PACED_DURATION_SHARE * self._max_interval_s,
-            self._previous_chosen_at_s + (1 + COPY_DURATION_SHARE) * self._max_interval_s,
+            self._previous_chosen_at_s + max_age_s,
         )
         return max(0.0, due_at_s - self._context.now_s)
 
@@ -248,7 +254,8 @@ class SpareSaves:
         byte_count = self.count_copies(len(machines)) * self._state_byte_count
         interval_s = self._max_interval_s
         if len(record.spare_saves) < 2:  # the newest has its copies
-            return interval_s - max(0.0, self._copy_duration_s - COPY_DURATION_SHARE * interval_s)
+            excess_s = max(0.0, self._copy_duration_s - COPY_DURATION_SHARE * interval_s)
+            return interval_s - excess_s - self._margin_s
         if stable := list_stable_machines(machines, record):
             machines, byte_count = stable, self._state_byte_count
         thread_count = sum(w.hello.thread_count for m in machines for w in m.workers.values())
