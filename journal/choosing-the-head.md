@@ -86,18 +86,11 @@ The wrong guess was that this leader has to decide. The one that retires them kn
 | A leader without a stored record always takes a new `run_id` | Right for an empty store, but not for an old one. It changes the id whenever a coordinator's disk is replaced, which is routine. |
 | Keep the id, and write the retirement to the backup first | Only with `--backup`. A leader with an empty store would also have to wait for the backup, which no start does now. |
 | A new id whenever fewer than a write quorum of the voters remain | Also covers an undetectably old store beside a read quorum of retired machines. But the usual `retire`, two of three or six of eight, would change the id, although a remaining voter reveals it to an empty store. The independent test requires one id there. |
-| **A new id when no voter remains, or one of five or more** | Chosen. |
+| A new id when no voter remains, or one of five or more | Chosen at first. |
 
-Every voter has stored each published record, so the retired ones continue the earlier id from its last step, and the later steps belong to an id that they never show. Behind one URL, that is the second limit: another run, while nothing
-that knows the current one is reachable. The first table rejected a new id for that reason, which was right only where a voter remains. From five voters on, one remaining disk may be lost too, so it is not enough.
-A proposal that already waits for the lost voters is dropped, since `retire` would let it through under the earlier id. Inactive runs share the voters, so their entries get a flag that renews their id when they resume.
-
-Our first version also renewed the id of a finished job. The test that replaces all machines during the export then saw the ids A, B, A, because the bundle had been begun under A. The retired voters know the last step, so that job keeps its id.
-`retire --accept-unknown-saves` was the one documented exception to promise 3. It now renews the id too, wherever the flag was needed, as d4ffc713 did for empty disks.
-
-The price: a job that loses all its voters changes its `run_id`, as one that resumes from a backup always did. An old store without a sign, beside retired machines that are a read quorum while two voters remain, is still the first limit.
-`test_retired_voters_without_a_witness_move_no_run_id_back` checks each id's steps for 2, 3 and 8 voters, with an empty and an old store.
-`test_step_does_not_move_back_without_any_evidence` keeps the second histories as expected failures.
+That was built, and then removed. A reader of the URL still saw the step go back, and the independent test of the core broke the rule for the id in three ways within an hour:
+a late copy brought the old id back, a second `retire` removed the witness, and a retirement counted a witness that had not stored the change.
+The option that we had rejected second is the one in use: the retirement is [written to the backup first](skipped-voters.md). Without a backup the two histories above remain.
 
 ## Each rule of a new term, with its reason and an example
 
@@ -143,7 +136,7 @@ the leader also waits for two of C, D, E.
 - **Zones leave fewer than five voters, and one is absent.** The record also names up to five machines of each zone. The leader waits until the absent ones are all in one zone,
   or a read quorum of them has answered. So with three zones of two machines, it starts without a whole zone, but not without a voter and a machine of another zone.
 - **A machine has reported a run of this job.** No new run begins while that machine switches back or restarts. If it is lost, restart the coordinator.
-- **The backup has a later step.** A `coordinator` reads the newest record of `--backup` at the start of each term, for up to 2 s. If neither the store nor a machine has
+- **The backup has a later step.** A `coordinator` reads the newest records of `--backup` at the start of each term; [skipped-voters.md](skipped-voters.md) says when it waits for them. If neither the store nor a machine has
   reached it, the leader waits for that record's voters, and recomputes what they lack. Empty machines then start no new run: resume from the backup, give
   another `--backup`, or retire those voters with `--accept-unknown-saves`.
 - **A voter returns with an empty or damaged history.** It gets a new disk id, and does not count toward a read quorum, because it may have forgotten a record.
@@ -159,5 +152,5 @@ Example: the leader is paused at step 314, and its successor publishes step 1142
 `saved_step: null` instead of 314.
 
 The leader waits for confirmations for at most 0.7 s, or 0.14T if that is longer. If a lost voter prevents them, it writes a record without that voter.
-Voters that left a stopped or paused job after SIGTERM stay. The leader then also writes to etcd under its lease, and needs only the default number of confirmations.
+Voters that left a stopped or paused job after SIGTERM stay. The leader reads its lease from etcd for each round of confirmations, and then needs only the default number of confirmations.
 A finished or failed job needs no confirmation, because its head cannot move.

@@ -10,7 +10,7 @@ import pytest
 from exactring.cluster.coordinator.command_log import CommandLog
 from exactring.cluster.coordinator.storage import CoordinatorStorage
 from exactring.cluster.settings import CoordinatorSettings, RunSettings
-from exactring.cluster.store.election import ControlStore
+from exactring.cluster.store.election import COMMANDS_KEY, ControlStore
 from exactring.cluster.store.sqlite import SqliteBackend
 from exactring.storage.directories.history import HistoryStore
 from exactring.storage.directories.run_directory import STORE_FILE
@@ -19,10 +19,12 @@ from tests.support.cluster.restored_disk import publish_record
 from tests.support.jobs import build_job
 
 
-async def run_term(directory, publishes=True, histories=()):
+async def run_term(directory, publishes=True, histories=(), store_url=None):
     """Return is_store_restored of the first term of a new process."""
     run = RunSettings(job=build_job(steps=20))
-    settings = CoordinatorSettings(run=run, run_directory=directory, host="", port=0)
+    settings = CoordinatorSettings(
+        run=run, run_directory=directory, host="", port=0, store_url=store_url
+    )
     store = ControlStore(SqliteBackend(directory / STORE_FILE), "url", is_exclusive=True)
     with closing(DirectoryLock(directory)) as lock:
         storage = CoordinatorStorage(store, lock)
@@ -74,3 +76,22 @@ def test_store_restored_across_a_change_of_voters_in_one_term_counts_as_old(tmp_
     asyncio.run(run_term(tmp_path, publishes=False, histories=change_voters()))
     path.write_bytes(contents[0 if is_restored else 1])
     assert asyncio.run(run_term(tmp_path)) == is_restored
+
+
+def test_store_that_has_a_record_and_no_marker_counts_as_old(tmp_path):
+    publish_record(tmp_path / "voter", 1, "ab")
+    history = HistoryStore(tmp_path / "voter").read_history(is_published=True)
+    asyncio.run(run_term(tmp_path, histories=[history]))
+    assert not asyncio.run(run_term(tmp_path))
+    backend = SqliteBackend(tmp_path / STORE_FILE)
+    assert backend.write_if(COMMANDS_KEY, backend.read(COMMANDS_KEY), {COMMANDS_KEY: b"damaged"})
+    assert asyncio.run(run_term(tmp_path))
+
+
+def test_restored_shared_sqlite_store_counts_as_old(tmp_path):
+    url = f"sqlite://{tmp_path / STORE_FILE}"
+    asyncio.run(run_term(tmp_path, store_url=url))
+    content = (tmp_path / STORE_FILE).read_bytes()
+    assert not asyncio.run(run_term(tmp_path, store_url=url))
+    (tmp_path / STORE_FILE).write_bytes(content)
+    assert asyncio.run(run_term(tmp_path, store_url=url))

@@ -6,6 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from exactring.job.spec import Exclusion
+from tests.simulation.coordinator import Store
 from tests.simulation.disk import Disk
 from tests.simulation.scaling import kill_machines
 from tests.simulation.world import run_for
@@ -202,6 +203,15 @@ def test_cluster_that_is_restored_whole_shows_no_step_before_that_of_the_backup(
     run_until_step(world, STEP_COUNT)  # World checks every read
 
 
+def test_backup_reveals_a_change_of_voters_after_its_last_step():
+    world = create_small_world(3, has_backup=True)
+    run_until_step(world, 5)
+    back_up_head(world)
+    names, store = roll_back_voter_change(world, world.add_machine)
+    restore_store(world, store)
+    check_leader_waits(world, names)
+
+
 def report_restored_disk(world, name):
     world.disks[name].state = replace(world.disks[name].state, is_restored=True)
 
@@ -286,6 +296,26 @@ def test_step_does_not_move_back_when_all_retired_voters_return_to_an_empty_stor
     start_machines(world, retired_names)
     run_for(world, 20)
     assert (step := read_saved_step(world)) is None or step >= expected_step
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="`retire` trusts the operator")
+@pytest.mark.parametrize("is_store_lost", [False, True], ids=["earlier_store", "empty_store"])
+def test_step_does_not_move_back_when_an_operator_retires_the_last_witnesses(is_store_lost):
+    world = create_small_world(3)
+    run_until_step(world, 20)
+    names, store = list_voters(world), copy_store(world)
+    if is_store_lost:
+        replace_voters(world, names[:2])
+    else:
+        restart_coordinator(world, is_store_lost=True)
+    run_until_step(world, 100)
+    kill_machines(world, world.workers)
+    restore_store(world, (vars(Store()), {}) if is_store_lost else store)
+    start_machines(world, names[:2] if is_store_lost else [world.add_machine() for _ in names])
+    run_for(world, 3)
+    missing_names = get_leader(world).get_status(False).missing_machines
+    world.coordinators["coordinator-0"].retire_machines(missing_names)
+    run_for(world, 3)  # World checks every read
 
 
 @pytest.mark.parametrize("is_store_lost", [False, True], ids=["old_store", "empty_store"])

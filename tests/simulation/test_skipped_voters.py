@@ -348,3 +348,50 @@ def test_pause_of_the_coordinator_does_not_count_toward_retire_after():
     start_machines(world, names)
     wait_for_read(world, STEP_COUNT)
     assert not count_events(world, "retired")
+
+
+def test_retire_after_outlasts_terms_beside_an_unpublished_proposal():
+    world, names = create_trained_world(is_exclusive=False, retire_after_s=10)
+    for host in list(world.coordinators)[1:]:
+        world.coordinators[host].kill()
+    wait_for_read(world, 40)
+    replace_machines(world, names, keeps_names=False)
+    wait_for_read(world, 100)
+
+
+def pause_machines(world, names):
+    workers = [worker for name in names for worker in world.workers[name]]
+    for worker in workers:
+        worker.is_paused = True
+    return workers
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the stores share no channel")
+def test_stop_without_a_voter_binds_a_coordinator_with_another_private_store():
+    world, names = create_trained_world(has_separate_stores=True)
+    first = next(item for item in world.coordinators.values() if item.leader.published)
+    workers = pause_machines(world, names)
+    run_for(world, 3)
+    assert first.stop_job()
+    run_for(world, 3)
+    first.kill()
+    step = world.published.record.step
+    for worker in workers:
+        worker.resume()
+    run_for(world, 20)
+    assert world.published.record.step < step + 20
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the last step needs no proof")
+def test_step_does_not_move_back_after_a_leader_without_proof_has_finished():
+    world, names = create_trained_world(retire_after_s=RETIRE_AFTER_S)
+    first_store = run_under_another_store(world, 100)
+    second_store, run_id = copy_store(world), world.published.record.run_id
+    replace_machines(world, names, keeps_names=False)
+    restore_store(world, first_store)
+    finish_job(world, run_id)
+    kill_machines(world, world.workers)
+    restore_store(world, second_store)
+    world.published = None
+    start_machines(world, names)
+    run_for(world, 5)

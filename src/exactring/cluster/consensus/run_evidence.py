@@ -77,6 +77,8 @@ class RunEvidence:
         for record in records:
             self._backup.add_record(record)
         self.answered_count, self.backup_problem = request_count, None
+        if not self.is_backup_unknown:
+            self.voter_record = None
 
     def release_backup_history(self) -> None:
         self.needs_backup_history = self.has_tried_backup_history = False

@@ -40,5 +40,6 @@ def list_blocking_machines(term: TermState) -> list[str]:
 def list_missing_disks(term: TermState) -> list[MachineId]:
     """Return the absent disks of the missing machines, also if a new disk has taken the name."""
     names = (term.publisher or term.discovery).missing_machines
-    known = (machine for machine in term.list_known_machines() if machine.name in names)
+    overdue = term.discovery.overdue_disk_ids  # no longer missing, unless the term ends first
+    known = (m for m in term.list_known_machines() if m.name in names or m.disk_id in overdue)
     return list_absent_disks(known, (machine.id for machine in term.roster.machines.values()))

@@ -439,14 +439,21 @@ class Roster:
         return silent_workers
 
     def _send_refusal(self, connection_id: int, machine_id: MachineId, message: str) -> None:
-        context, published = self._context, self._context.published_record
+        context, machine = self._context, self.machines.get(machine_id.name)
         if machine_id.disk_id not in context.retired_disk_ids:
             context.send(connection_id, protocol.Refusal(message, VERSION))
         elif not context.run.options.retire_after_s:
-            record = published or context.term.stored_record
+            record = context.published_record or context.term.stored_record
             context.send(connection_id, protocol.Refusal(message, VERSION, record))
-        elif published and not published.lost_head:  # until then, it connects again
-            context.send(connection_id, protocol.ReplaceHistory())
+        elif self._may_replace_history() and machine and machine.id == machine_id and machine.state:
+            context.send(connection_id, protocol.ReplaceHistory())  # else it connects again
+
+    def _may_replace_history(self) -> bool:
+        """Return whether --retire-after applies, and other machines have the whole ledger."""
+        published = self._context.published_record
+        return bool(
+            self._context.run.options.retire_after_s and published and not published.lost_head
+        )
 
     def _is_following(self, machine: Machine) -> bool:
         return bool(machine.workers) and not machine.is_detached and self.has_promised(machine)
@@ -472,7 +479,9 @@ class Roster:
                 f"the worker speaks protocol {hello.protocol_version}, "
                 f"the coordinator {protocol.PROTOCOL_VERSION}"
             )
-        if self._context.has_head and hello.machine.disk_id in self._context.retired_disk_ids:
+        # A history is replaced only after a Probe has shown that it is not that of another run.
+        is_refused = self._context.has_head and not self._may_replace_history()
+        if is_refused and hello.machine.disk_id in self._context.retired_disk_ids:
             return f"machine {hello.machine.name} was retired; give it an empty data directory"
         machine = self._machines_by_disk_id.get(hello.machine.disk_id)
         if machine and machine.id != hello.machine:

@@ -1,9 +1,12 @@
-"""The commit records in a backup that leaders write before a takeover or a retirement counts."""
+"""The commit records in a backup that show each takeover and each change of voters."""
 
+import itertools
 import logging
 import re
+from contextlib import suppress
 from pathlib import Path
 
+from exactring.errors import ExactringError
 from exactring.storage.backups.shards import list_files, read_file, write_file
 from exactring.storage.checksummed_json import decode_value, encode_value
 from exactring.storage.commit_record import CommitRecord, hash_content
@@ -11,6 +14,7 @@ from exactring.system.decoding import DECODE_ERRORS
 
 VOTERS_NAME = "voters"
 READ_RECORD_COUNT = 3  # of each run, the last ones; two leaders may have written at the same time
+RETAINED_RECORD_COUNT = 8  # a reader may have listed the earlier ones
 _FILE_NAME = re.compile(r"(\w+)-(\d+)-(\d+)-[0-9a-f]{16}\.json")
 _logger = logging.getLogger(__name__)
 
@@ -25,15 +29,28 @@ class VoterRecords:
         content = encode_value(record)
         name = f"{record.run_id}-{record.epoch}-{record.sequence}-{hash_content(content)[:16]}.json"
         write_file(self._directory / name, content)
+        with suppress(OSError, ExactringError):  # the backup is only larger than it need be
+            for path in self._list_paths().get(record.run_id, [])[RETAINED_RECORD_COUNT:]:
+                path.unlink(missing_ok=True)
 
     def read_records(self) -> list[CommitRecord]:
         """Return the last intact records of each run."""
-        files, records = list_files(self._directory), dict[str, list[CommitRecord]]()
+        runs = (filter(None, map(_read_record, paths)) for paths in self._list_paths().values())
+        return [record for run in runs for record in itertools.islice(run, READ_RECORD_COUNT)]
+
+    def _list_paths(self) -> dict[str, list[Path]]:
+        """Return the files of each run id, from the last record to the first."""
+        files, paths = list_files(self._directory), dict[str, list[Path]]()
         matches = filter(None, map(_FILE_NAME.fullmatch, files))
         for match in sorted(matches, key=lambda m: (int(m[2]), int(m[3])), reverse=True):
-            if len(run_records := records.setdefault(match[1], [])) < READ_RECORD_COUNT:
-                try:
-                    run_records.append(decode_value(read_file(files[match[0]]), CommitRecord))
-                except DECODE_ERRORS as error:
-                    _logger.warning("ignoring %s: %s", files[match[0]], error)
-        return [record for run_records in records.values() for record in run_records]
+            paths.setdefault(match[1], []).append(files[match[0]])
+        return paths
+
+
+def _read_record(path: Path) -> CommitRecord | None:
+    try:
+        record: CommitRecord = decode_value(read_file(path), CommitRecord)
+    except DECODE_ERRORS as error:
+        _logger.warning("ignoring %s: %s", path, error)
+        return None
+    return record

@@ -38,6 +38,8 @@ class AbsentVoters:
     def advance_voters(self, publisher: Publisher) -> None:
         if publisher.latest is None or publisher.backup_fence.resign_if_replaced():
             return
+        if publisher.published:
+            publisher.backup_fence.record_voters(publisher.published.record)
         if publisher.missing_machines:
             self._skip_voters(publisher, publisher.latest.record)
         else:

@@ -106,7 +106,9 @@ class Discovery:
         epoch = max(
             other_runs_epoch, 0 if self._roster.has_promised(machine) else state.promised_epoch
         )
-        if is_unlisted and self._list_continuable_runs() and not context.run.origin:
+        if context.has_head and machine.id.disk_id in context.retired_disk_ids:
+            self._roster.refuse(machine, f"machine {machine.id.name} was retired")
+        elif is_unlisted and self._list_continuable_runs() and not context.run.origin:
             self._resign_for_run(machine)
         elif self.head and self._has_later_record(state):
             context.actions.append(Resign(f"{machine.id.name} has a record of another leader"))

@@ -1,0 +1,111 @@
+"""No new run begins beside a backup, a bundle or the machines of an earlier week."""
+
+import shutil
+
+import pytest
+
+from exactring.storage.directories.stored_runs import describe_runs
+from tests.support.cli.run_switching import TIMEOUT_S
+from tests.support.cli.run_switching import weeks as weeks
+from tests.support.commands import (
+    ENDLESS_STEP_COUNT,
+    kill_processes,
+    list_events,
+    run_command,
+    run_json_command,
+    wait_for_status,
+    write_job_file,
+)
+from tests.support.s3_server import BUCKET, S3Server, requires_s3
+from tests.support.waiting import wait_until
+
+pytestmark = pytest.mark.slow
+
+
+def wait_for_step_or_pause(url, missing_machines):
+    return wait_for_status(
+        url,
+        lambda s: (
+            s.saved_step is not None
+            or (s.state, s.machine_count, s.missing_machines) == ("paused", 2, missing_machines)
+        ),
+    )
+
+
+@requires_s3
+def test_backup_that_answers_late_prevents_a_new_run(tmp_path, weeks, monkeypatch):
+    job, options = write_job_file(tmp_path / "job.toml"), ("--backup", f"s3://{BUCKET}/backup")
+    with S3Server(tmp_path / "store") as server:
+        server.configure_clients(monkeypatch)
+        machines = weeks.start_machines()
+        weeks.run_week(job, "first", "--until-step", 5, *options)
+        kill_processes(machines)
+        server.is_down = True
+        with weeks.start_week(job, "empty", *options):
+            weeks.start_machines(names="cd")
+            status = wait_for_step_or_pause(weeks.url, ())
+            assert status.saved_step is None and "waiting for --backup" in status.reason
+            server.is_down = False
+            assert wait_for_step_or_pause(weeks.url, ("a", "b")).saved_step is None
+
+
+def test_resumed_bundle_waits_for_the_run_in_its_backup(tmp_path, weeks):
+    job, bundle = write_job_file(tmp_path / "job.toml"), tmp_path / "bundle"
+    run_command("train", job, "--run-dir", tmp_path / "parent", "--until-step", 2)
+    run_command("export", tmp_path / "parent", "--output", bundle)
+    machines, options = weeks.start_machines(), ("--resume", "--backup", tmp_path / "backup")
+    weeks.run_week(bundle, "first", "--until-step", 7, *options)
+    kill_processes(machines)
+    weeks.start_machines(names="cd")
+    with weeks.start_week(bundle, "empty", *options):
+        assert wait_for_step_or_pause(weeks.url, ("a", "b")).saved_step is None
+        run_command("retire", weeks.url, "a", "b", "--accept-unknown-saves")
+        assert wait_for_status(weeks.url, lambda s: s.saved_step is not None).saved_step >= 7
+
+
+def test_empty_machines_complete_the_backup_of_a_finished_job_from_its_bundle(tmp_path, weeks):
+    job, backup = write_job_file(tmp_path / "job.toml"), tmp_path / "backup"
+    options = "--backup", backup, "--output", tmp_path / "bundle"
+    machines = weeks.start_machines()
+    weeks.run_week(job, "first", *options)
+    kill_processes(machines)
+    shutil.rmtree(backup)
+    weeks.start_machines(names="cd")
+    weeks.run_week(job, "empty", *options)
+    expected, status = (run_json_command("status", tmp_path / n) for n in ("bundle", "backup"))
+    assert all(status[key] == expected[key] for key in ("run_id", "saved_step", "chain_hash"))
+    assert {event["step"] for event in list_events(tmp_path / "empty", "saved")} == {12}
+
+
+def test_retired_machines_that_vote_in_the_next_job_do_not_block_their_run(tmp_path, weeks):
+    first, second = (write_job_file(tmp_path / f"{seed}.toml", seed=seed) for seed in (1, 2))
+    machines = weeks.start_machines(names="abcxy")
+    with weeks.start_week(first, "first", "--until-step", 5, "--min-workers", 5):
+        wait_for_status(weeks.url, lambda status: status.saved_step == 5)
+        kill_processes(machines[3:])
+        wait_for_status(weeks.url, lambda status: status.machine_count == 3)
+        run_command("retire", weeks.url, "x", "y")
+    machines = weeks.start_machines(names="xy")
+    weeks.run_week(second, "second", "--min-workers", 5)
+    with weeks.start_week(first, "first"):
+        assert [machine.wait(TIMEOUT_S) for machine in machines] == [2, 2]
+        status = wait_for_status(weeks.url, lambda status: status.state in ("finished", "paused"))
+        wait_for_status(weeks.url, lambda status: status.state == "finished")
+    assert status.run_id == describe_runs(tmp_path / "x").current.run_id
+
+
+def test_overdue_voter_keeps_the_history_of_another_run(tmp_path, weeks):
+    first = write_job_file(tmp_path / "1.toml", ENDLESS_STEP_COUNT)
+    second = write_job_file(tmp_path / "2.toml", seed=2)
+    machines = weeks.start_machines(names="abc")
+    weeks.start_machines("--preemptible", names="de")
+    options = "--backup", tmp_path / "backup", "--failure-timeout", 2, "--retire-after", 2
+    weeks.run_week(first, "first", "--until-step", 5, "--min-workers", 5, *options)
+    weeks.run_week(second, "second", "--min-workers", 5)
+    kill_processes(machines)
+    with weeks.start_week(first, "first", *options):
+        wait_until(lambda: list_events(tmp_path / "first", "retired"), TIMEOUT_S)
+        wait_for_status(weeks.url, lambda status: (status.saved_step or 0) > 5)
+        weeks.start_machines(names="abc")
+        wait_for_status(weeks.url, lambda status: status.worker_count == 5)
+    assert not list(tmp_path.glob("?/history.retired-*"))
