@@ -121,6 +121,7 @@ def choose_head(evidence: Evidence) -> Decision:
         job_hashes = tuple(dict.fromkeys((*newest.job_hashes, deletion.job_hash)))
         newest = _replace_head(newest, deletion, deletion.finished_job_hashes or job_hashes)
     confirmed = [*published, *backup_records]
+    unpublished = *stored, *(r for r in evidence.reported_proposals if r.run_id == newest.run_id)
     decision = Decision(
         newest=newest,
         candidate=candidate,
@@ -129,7 +130,9 @@ def choose_head(evidence: Evidence) -> Decision:
         has_stored_record=has_stored_record,
         source="deletion" if is_deleted else source,
         retired_disk_ids=frozenset(key for record in forks for key in record.retired_disk_ids),
-        unconfirmed=skipped_voters.follow_later_records(newest, (*confirmed, *stored), confirmed),
+        unconfirmed=skipped_voters.follow_later_records(
+            newest, (*confirmed, *unpublished), confirmed
+        ),
     )
     return _check_voters(decision, newest, evidence)
 

@@ -61,10 +61,11 @@ class AbsentVoters:
                 if not has_names and quorum.find_missing_writers(members, present, excluded):
                     return
                 blocked.append(members)
-        # Until its first publication, only the head of a term has an order.
-        published = publisher.published.record if publisher.published else record
-        order = skipped_voters.get_confirmed_order(record if record.unconfirmed else published)
-        is_final = published.head_step >= context.last_step
+        # This leader knows its own proposals, and had a quorum of all records before its epoch.
+        order = context.epoch, publisher.proposed_sequence
+        order = skipped_voters.get_confirmed_order(record) if record.unconfirmed else order
+        head = publisher.published.record if publisher.published else record
+        is_final = head.head_step >= context.last_step
         added: skipped_voters.Unconfirmed = ()
         for members in () if is_final or context.run.expected_machines else blocked:
             added += skipped_voters.find_unconfirmed_voters(
