@@ -83,14 +83,13 @@ def test_retired_machines_that_vote_in_the_next_job_do_not_block_their_run(tmp_p
     with weeks.start_week(first, "first", "--until-step", 5, "--min-workers", 5):
         wait_for_status(weeks.url, lambda status: status.saved_step == 5)
         kill_processes(machines[3:])
-        wait_for_status(weeks.url, lambda status: status.machine_count == 3)
+        wait_for_status(weeks.url, lambda status: status.missing_machines == ("x", "y"))
         run_command("retire", weeks.url, "x", "y")
     machines = weeks.start_machines(names="xy")
     weeks.run_week(second, "second", "--min-workers", 5)
     with weeks.start_week(first, "first"):
         assert [machine.wait(TIMEOUT_S) for machine in machines] == [2, 2]
-        status = wait_for_status(weeks.url, lambda status: status.state in ("finished", "paused"))
-        wait_for_status(weeks.url, lambda status: status.state == "finished")
+        status = wait_for_status(weeks.url, lambda status: status.state == "finished")
     assert status.run_id == describe_runs(tmp_path / "x").current.run_id
 
 
