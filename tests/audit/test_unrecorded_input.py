@@ -120,7 +120,7 @@ def test_the_bundle_of_a_rebuilt_dataset_passes(tmp_path, erasure):
     rebuild_dataset(bundle, source, tmp_path / "second" / "dataset")
     bundle = train_dataset(tmp_path / "second")
     warnings = rebuild_dataset(bundle, source, tmp_path / "rebuilt").warnings
-    assert len(warnings) == (erasure == "blanked")
+    assert len(warnings) == (erasure != "none")
 
 
 def test_a_dataset_that_an_earlier_release_rebuilt_gets_a_warning(tmp_path):
@@ -202,4 +202,46 @@ def test_a_sidecar_of_other_files_is_a_mismatch(tmp_path, name):
     package.write_text(package.read_text().replace(old_hash, hash_file(path)))
     edit_summary(bundle, package_hash=hash_file(package))
     with pytest.raises(MismatchError, match=f"another {name}"):
+        rebuild_dataset(bundle, source, tmp_path / "rebuilt")
+
+
+@pytest.mark.parametrize("has_gap", [False, True])
+def test_excluded_records_without_rows_are_a_mismatch(tmp_path, has_gap):
+    sources = [write_rows(tmp_path / f"{x}.csv", build_rows(x)) for x in range(2)]
+    bundle = build_bundle(tmp_path, sources, keys=["id"], excluded_rows=[(40, 80)])
+
+    def hide_second_file(lineage):
+        dataset = lineage["dataset"]
+        dataset["options"]["excluded_rows"] = []
+        dataset["sources"] = [dataset["sources"][0] | {"records": [0, 40 if has_gap else 80]}]
+
+    edit_lineage(bundle, hide_second_file)
+    with pytest.raises(MismatchError, match="no exclusion in"):
+        rebuild_dataset(bundle, sources[0], tmp_path / "rebuilt")
+
+
+@pytest.mark.parametrize(
+    ("cells", "fields"),
+    [
+        (["t", "f", "f"], {"values": ["true"]}),
+        (["31/12/2099", "01/02/2020", "01/03/2020"], {"values": ["2099-12-31"]}),
+        (["31/12/2020", "01/07/2020", "01/03/2020"], {"minimum": "2020-06-01"}),
+        (["31/12/2020", "01/07/2020"], {"values": []}),
+    ],
+)
+def test_what_only_an_ignored_column_shows_is_no_mismatch(tmp_path, cells, fields):
+    rows = build_rows(0).set_column(2, "note", pa.array((cells * 20)[:40]))
+    source, filters = write_rows(tmp_path / "a.csv", rows), [ColumnFilter(column="note", **fields)]
+    bundle = build_bundle(tmp_path, source, keys=["id"], excluded_filters=filters)
+    assert not rebuild_dataset(bundle, source, tmp_path / "rebuilt").unmatched_sources
+
+
+def test_a_package_without_its_distributions_is_a_mismatch(tmp_path):
+    bundle = build_bundle(tmp_path, source := write_rows(tmp_path / "a.csv", build_rows(0)))
+    package = json.loads((path := bundle / "preprocessing/package.json").read_text())
+    del package["files"]["distributions.json"]
+    path.with_name("distributions.json").unlink()
+    path.write_text(json.dumps(package, separators=(",", ":")) + "\n")
+    edit_summary(bundle, package_hash=hash_file(path))
+    with pytest.raises(MismatchError, match="another distributions"):
         rebuild_dataset(bundle, source, tmp_path / "rebuilt")

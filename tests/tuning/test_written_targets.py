@@ -59,8 +59,11 @@ def test_a_job_file_must_say_whether_such_a_label_is_constrained(tmp_path):
     assert list_target_signs(load_job_or_bundle(path)[0]) == [0, 1, -1]
 
 
-@pytest.mark.parametrize(("names", "expected"), [([], [1, 1, 1]), (["a"], [1, 0, 0])])
-def test_an_added_label_follows_the_default_constraints(tmp_path, names, expected):
+@pytest.mark.parametrize(
+    ("names", "labels", "expected"),
+    [([], "abc", [1, 1, 1]), (["a"], "abc", [1, 0, 0]), (["a"], "ac", [1, 0])],
+)
+def test_an_added_label_follows_the_default_constraints(tmp_path, names, labels, expected):
     dataset = prepare_loans(tmp_path / "dataset", "a", "b")
     api.init(
         dataset,
@@ -70,7 +73,7 @@ def test_an_added_label_follows_the_default_constraints(tmp_path, names, expecte
         monotonic_targets=names,
     )
     bundle = train_and_export(path, tmp_path, until_step=2).bundle
-    dataset = prepare_loans(tmp_path / "next", "a", "b", "c", preprocessing=bundle)
+    dataset = prepare_loans(tmp_path / "next", *labels, preprocessing=bundle)
     api.init(dataset, tmp_path / "next.toml", warm_start=bundle)
     assert list_target_signs(load_job_or_bundle(tmp_path / "next.toml")[0]) == expected
 

@@ -64,7 +64,9 @@ def write_next_job_file(
     table = _choose_table(parent, data.included_count, target_worker_count)
     names = {item.event or item.name for item in data.targets or ()}
     kept = [name for name in table["model"].pop("monotonic_targets", ()) if name in names]
-    if parent.model.monotonic and {*kept} == {*list_default_targets(parent.data)} & names:
+    if parent.model.monotonic and (parent.model.monotonic_targets or ()) == list_default_targets(
+        parent.data
+    ):
         kept = list(list_default_targets(data))  # also the targets that this dataset adds
     if headroom_bits := max(choose_headroom_bits(data), parent.optimizer.headroom_bits or 0):
         table["optimizer"]["headroom_bits"] = headroom_bits

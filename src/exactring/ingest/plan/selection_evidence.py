@@ -44,7 +44,7 @@ def gather_certain_evidence(
     evidence = NotationEvidence()
     with skip_unreadable_lines():
         for chunk in read_included_rows(plan, index, list_evidence_names(plan), None):
-            masks = [select_rows(replace(chunk, notation=x)) for x in _list_notations(plan)]
+            masks = [select_rows(replace(chunk, notation=x)) for x in list_notations(plan)]
             rows = chunk.take_rows(np.flatnonzero(np.all(masks, axis=0)))
             evidence = evidence.add_later(gather_notation_evidence(plan, rows))
     return evidence
@@ -58,13 +58,13 @@ def _match_selecting_cells(
         name, pa.nulls(chunk.row_count, pa.string())
     )
     is_selecting = np.zeros(chunk.row_count, np.bool_)
-    for notation in _list_notations(plan):
+    for notation in list_notations(plan):
         assumed = replace(chunk, notation=notation)
         is_selecting |= ~select_rows(assumed) & select_rows(replace(assumed, table=emptied))
     return is_selecting
 
 
-def _list_notations(plan: ReadPlan) -> list[PlannedNotation]:
+def list_notations(plan: ReadPlan) -> list[PlannedNotation]:
     return [
         _assume_notation(plan, mark, dict.fromkeys(plan.roles.compared, order))
         for mark in ".,"

@@ -1,44 +1,72 @@
 """Whether the files that scoring reads, and the dataset hash omits, follow from the sources."""
 
 from pathlib import Path
+from typing import Any
+
+import msgspec
 
 from exactring.datasets.bundle_files import BundleFiles
-from exactring.datasets.package import read_bundle_package
+from exactring.datasets.package import PACKAGE_NAME, build_package, read_bundle_package
 from exactring.datasets.stored_distributions import DISTRIBUTIONS_NAME, read_distributions
+from exactring.datasets.stored_lineage import LINEAGE_NAME
 from exactring.datasets.stored_schema import SCHEMA_NAME, read_schema
 from exactring.errors import InputError
 from exactring.ingest.rebuild.claims import Claims, FalseLineageError
 from exactring.ingest.rebuild.pairing import Pairing
 
+_COLUMN_FIELDS = "feature_kinds", "column_decimal_marks", "text_marks", "date_orders"
+
 
 def compare_sidecars(claims: Claims, pairing: Pairing, directory: Path) -> list[str]:
     """Return a warning for each file of the rebuilt dataset in directory that differs.
 
-    Raises FalseLineageError instead if the input has the bytes that the package was made from.
+    Raises FalseLineageError instead if the input has the bytes that the package was made from, and
+    contradicts it.
     """
+    paths, dataset_hash = (claims.directory, directory), claims.lineage.dataset_hash
+    try:
+        expected, actual = (_read_feature_notation(path) for path in paths)
+        stored, rebuilt = (read_distributions(path, dataset_hash) for path in paths)
+    except InputError as error:
+        if isinstance(error.__cause__, OSError):
+            raise
+        raise FalseLineageError(str(error)) from error
+    has_distributions = stored is not None or (claims.directory / PACKAGE_NAME).exists()
+    names = [DISTRIBUTIONS_NAME] * (has_distributions and stored != rebuilt)
+    # Excluded cells and compared columns may have shown a notation that a rebuild does not see.
+    keys = (expected.keys() & actual.keys()) - {"missing_value_mark"}
+    names += [SCHEMA_NAME] * any(expected[key] != actual[key] for key in keys)
     package = read_bundle_package(BundleFiles(claims.directory.parent))
-    dataset_hash = claims.lineage.dataset_hash
-    expected, actual = (_read_sidecars(x, dataset_hash) for x in (claims.directory, directory))
-    names = [name for name in expected if expected[name] not in (None, actual[name])]
     # A run keeps its first package if its dataset is prepared again from other files.
-    is_same_input = {item.record.sha256 for item in pairing} == {*package.training_files.hashes}
+    recorded_files = build_package(claims.manifest, {}, claims.lineage).training_files
+    is_same_input = package.training_files == recorded_files
     if names and is_same_input and all(item.is_identical for item in pairing):
         raise FalseLineageError(
             f"the source files give another {names[0]} than the bundle has, so the model would "
             "read or check new rows differently"
         )
-    return [
+    warnings = [
         f"these files give another {name} than the bundle has, so that is not proved. It is "
         "expected if they were saved in another notation"
-        for name in names
+        for name in sorted({*names, *[SCHEMA_NAME] * (expected != actual)})
     ]
+    if not is_same_input:
+        warnings.append(
+            f"{PACKAGE_NAME} names other training files than {LINEAGE_NAME}. That is expected only "
+            "if the run's dataset was prepared again from other files"
+        )
+    return warnings
 
 
-def _read_sidecars(directory: Path, dataset_hash: str) -> dict[str, object]:
-    try:
-        distributions = read_distributions(directory, dataset_hash)
-        return {SCHEMA_NAME: read_schema(directory), DISTRIBUTIONS_NAME: distributions}
-    except InputError as error:
-        if isinstance(error.__cause__, OSError):
-            raise
-        raise FalseLineageError(str(error)) from error
+def _read_feature_notation(directory: Path) -> dict[object, Any]:
+    """Return the schema's fields that are set, with an item for each feature of those by column."""
+    schema = read_schema(directory)
+    fields = msgspec.structs.asdict(schema)
+    del fields["selection_marks"]
+    items: dict[object, Any] = {
+        (field, name): value
+        for field in _COLUMN_FIELDS
+        for name, value in fields.pop(field).items()
+        if name in schema.feature_kinds
+    }
+    return items | {field: value for field, value in fields.items() if value is not None}

@@ -80,8 +80,12 @@ class RebuildVerifier:
             replace(item, record_counts=(*itertools.compress(item.record_counts, sources),))
             for item in original.exclusion_counts
         )
+        has_gaps = not all(sources)  # the records of a deleted file then border on another one
         are_substitutes = (
-            item.record.is_substitute or not item.is_identical or index in self._unproved_records
+            has_gaps
+            or item.record.is_substitute
+            or not item.is_identical
+            or index in self._unproved_records
             for index, item in enumerate(self._pairing)
             if item.source
         )
@@ -172,19 +176,29 @@ class RebuildVerifier:
         unselected has the result of each scan. An erased record has no cells to compare, so only
         the lineage's counts can account for it.
         """
-        claims = self.claims
+        claims, record_count = self.claims, self.claims.manifest.record_count
         indices = [index for index, item in enumerate(self._pairing) if item.source]
         found = {indices[x]: record for part in reversed(unselected) for x, record in part.items()}
+        layouts, stop_index = dict(zip(indices, self.locator.layouts, strict=True)), 0
         for index, (record, _, is_identical) in enumerate(self._pairing):
-            excluded_count = len(_get_records(record)) - (record.included_count or 0)
-            if is_identical and index not in found:
+            records = _get_records(record)
+            excluded_count = len(records) - (record.included_count or 0)
+            if not is_identical:
+                found.pop(index, None)
+            # A file with its hash has a row for each record, and each record has a file.
+            if is_identical and not layouts[index].has_excluded_rows:
+                found[index] = records.start
+            is_last = index + 1 == len(self._pairing)
+            if stop_index < records.start or (is_last and records.stop < record_count):
+                found[index] = stop_index if stop_index < records.start else records.stop
+            stop_index = records.stop
+            is_counted = is_identical or excluded_count <= self._count_recorded_exclusions(index)
+            if is_counted and index not in found:
                 continue
-            if not is_identical and excluded_count <= self._count_recorded_exclusions(index):
-                continue
-            first_index = found.get(index, _get_records(record).start)
+            first_index = found.get(index, records.start)
             if record.is_substitute or claims.may_omit_input:
                 self._unproved_records[index] = first_index
-            elif is_identical:
+            elif index in found:
                 raise FalseLineageError(
                     f"the dataset excludes record {first_index} of {record.name!r}, but no "
                     f"exclusion in {LINEAGE_NAME} selects it"

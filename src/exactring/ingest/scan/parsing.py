@@ -2,9 +2,11 @@
 
 import dataclasses
 import functools
+import itertools
 from pathlib import Path
 
 import numpy as np
+from msgspec.structs import replace
 
 from exactring.ingest.features import CellObserver, FeatureParser, NumericKind
 from exactring.ingest.fit.labels import LabelValues
@@ -19,6 +21,7 @@ from exactring.ingest.keys.selection import (
 )
 from exactring.ingest.plan.new_input import refuse_ambiguous_categories
 from exactring.ingest.plan.read_plan import ReadPlan
+from exactring.ingest.plan.selection_evidence import list_notations
 from exactring.ingest.rebuild.record_indices import (
     IncludedRecords,
     RecordLocator,
@@ -67,9 +70,19 @@ class ScanPlan:
 
     def find_unselected_record(self, chunk: Chunk) -> int | None:
         """In a rebuild, return the first excluded record that no recorded exclusion selects."""
-        match_rows = functools.partial(
-            match_included_rows, self.key_plan, self.read_plan.rules, is_rebuild=True
-        )
+
+        def match_rows(excluded: Chunk) -> Mask:
+            # The excluded cells may have decided their own notation, and whether t is a Boolean.
+            columns = (replace(item, has_flag_letters=True) for item in self.key_plan.columns)
+            plans = self.key_plan, replace(self.key_plan, columns=(*columns,))
+            notations = excluded.notation, *list_notations(self.read_plan)
+            rules, is_included = self.read_plan.rules, np.ones(excluded.row_count, np.bool_)
+            for plan, notation in itertools.product(plans, notations):
+                if is_included.any():
+                    rows = dataclasses.replace(excluded, notation=notation)
+                    is_included &= match_included_rows(plan, rules, rows, is_rebuild=True)
+            return is_included
+
         return self.locator.find_unselected_record(chunk, match_rows) if self.locator else None
 
     def select_records(
