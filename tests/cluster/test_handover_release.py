@@ -12,6 +12,7 @@ from msgspec.structs import replace
 
 from exactring.cluster.machine.handover import receiver
 from exactring.cluster.machine.handover.attempts import summarize_attempt
+from exactring.cluster.protocol import SpaceReserve
 from exactring.cluster.replica import Replica
 from exactring.storage.checkpoints import store as checkpoint_store
 from exactring.storage.checkpoints.store import CheckpointStore
@@ -269,9 +270,22 @@ def test_receiver_leaves_the_room_that_the_leader_names(create_directories, monk
     leaver, *others = create_directories([None] * 3)
     store_week(leaver, build_week(1))
     limit_disks(monkeypatch, dict.fromkeys(others, 31 * MIB))
-    assert not hand_over(leaver, others, save_byte_count=10 * MIB).is_complete
+    assert not hand_over(leaver, others, reserve=SpaceReserve(10 * MIB)).is_complete
     assert [count_chunk_bytes(other) for other in others] == [0, 0]
-    assert hand_over(leaver, others, save_byte_count=9 * MIB).is_complete
+    assert hand_over(leaver, others, reserve=SpaceReserve(9 * MIB)).is_complete
+
+
+@pytest.mark.parametrize("is_current", [False, True])
+@pytest.mark.parametrize("reserve", [SpaceReserve(0, 30 * MIB), SpaceReserve(0, 0, 30 * MIB)])
+def test_only_an_inactive_run_leaves_room_for_the_rest_of_the_job(
+    create_directories, monkeypatch, reserve, is_current
+):
+    leaver, *others = create_directories([None] * 3)
+    store_week(leaver, build_week(1), is_current=is_current)
+    for other in others:
+        store_week(other, build_week(1), steps=(), is_current=is_current)
+    limit_disks(monkeypatch, dict.fromkeys(others, 31 * MIB))
+    assert hand_over(leaver, others, reserve=reserve).is_complete == is_current
 
 
 def export_week(week):

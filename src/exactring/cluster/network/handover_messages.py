@@ -1,12 +1,22 @@
 """The requests of a leaving machine to its peers, and their replies."""
 
+import enum
+
 from msgspec import Struct
 
-from exactring.cluster.protocol import Peer
+from exactring.cluster.protocol import Peer, SpaceReserve
 from exactring.storage.commit_record import DeletedRun, Hash, Natural, Retention
 
 ChunkKey = tuple[Natural, bytes]  # chunk index and state hash
 MAX_FRAME_BYTES = 1 << 32  # a history has the whole ledger and every archive's manifest
+
+
+class CopyKind(enum.IntEnum):
+    """Each leaves more of a receiver's disk to the current job than the one before."""
+
+    RECENT_SAVE = 0
+    ARCHIVE = 1
+    INACTIVE_RUN = 2
 
 
 class RunKey(Struct, frozen=True):
@@ -33,7 +43,7 @@ class ListingRequest(Struct, frozen=True, tag=True):
 
     disk_id: str  # of the addressee, whose port another process may have by now
     runs: list[RunKey]
-    save_byte_count: Natural | None = None  # as in ConfirmCopies; None without a leader
+    reserve: SpaceReserve | None = None  # as in ConfirmCopies; None without a leader
 
 
 class PeerListing(Struct, frozen=True):
@@ -42,7 +52,7 @@ class PeerListing(Struct, frozen=True):
     runs: list[RunListing]  # in the order of the request
     disk_id: str  # of its current run; it also answers to those of its inactive runs
     former_disk_ids: tuple[str, ...] = ()  # of its peers under earlier coordinator URLs
-    rolling_byte_count: Natural = 0  # the part of free_byte_count that permanent copies must leave
+    kept_byte_counts: tuple[Natural, Natural, Natural] = (0, 0, 0)  # of that, for each CopyKind
     is_preemptible: bool = False
     has_failed: bool = False  # it could not read its disk, so the other fields are void
 
@@ -57,8 +67,8 @@ class ChunkOffer(Struct, frozen=True, tag=True):
     run: RunKey
     step: Natural
     keys: list[ChunkKey]
-    is_permanent: bool = False  # an archive, or of an inactive run
-    save_byte_count: Natural | None = None  # as in ListingRequest
+    kind: CopyKind = CopyKind.RECENT_SAVE
+    reserve: SpaceReserve | None = None  # as in ListingRequest
 
 
 class HistoryOffer(Struct, frozen=True, tag=True):
@@ -72,7 +82,7 @@ class HistoryOffer(Struct, frozen=True, tag=True):
     # Of the sender's manifests and revision files, except those that it has found damaged.
     file_hashes: frozenset[str] = frozenset()
     byte_count: Natural = 0  # of the sender's history, without the manifests
-    save_byte_count: Natural | None = None  # as in ListingRequest
+    reserve: SpaceReserve | None = None  # as in ListingRequest
 
 
 class PeerNotice(Struct, frozen=True, tag=True):

@@ -285,12 +285,20 @@ class Peers(Message, frozen=True):
     failure_timeout_s: float
 
 
+class SpaceReserve(Struct, frozen=True):
+    """What the current job still needs on each disk. It is all 0 once the job has finished."""
+
+    save_byte_count: Natural = 0  # a machine's share of one save
+    later_byte_count: Natural = 0  # its share of the later archives and of the spare saves
+    stable_byte_count: Natural = 0  # a stable machine's further copies of those
+
+
 class ConfirmCopies(Message, frozen=True):
     """Have two of peers confirm all that the leaving machine holds. Answered by CopiesConfirmed."""
 
     number: Natural
     peers: list[Peer]
-    save_byte_count: Natural = 0  # each peer's share of a later save; 0 if the job has finished
+    reserve: SpaceReserve = SpaceReserve()
 
 
 class RestoreCopies(Message, frozen=True):
@@ -298,7 +306,7 @@ class RestoreCopies(Message, frozen=True):
 
     number: Natural
     peers: list[Peer]  # this machine among them
-    save_byte_count: Natural  # as in ConfirmCopies
+    reserve: SpaceReserve
 
 
 class Release(Message, frozen=True):

@@ -2,7 +2,9 @@
 
 from exactring.cluster.control.context import Context
 from exactring.cluster.control.copies.spare_saves import RESERVED_SAVE_COUNT
+from exactring.cluster.control.copies.stable_copies import STABLE_SAVE_COUNT
 from exactring.cluster.control.roster import Machine, count_computing_workers
+from exactring.cluster.protocol import SpaceReserve
 from exactring.job.layout import STATE_BYTES_PER_VALUE
 
 MAX_RESERVED_ARCHIVE_COUNT = 16  # a job with more may be meant to be stopped long before its end
@@ -23,12 +25,26 @@ def count_reserved_bytes(
     return RESERVED_SAVE_COUNT * save_bytes, archive_count * save_bytes
 
 
-def count_save_bytes(context: Context, machines: list[Machine]) -> int:
-    """Return a machine's share of the next save, once machines and enough like them train."""
+def compute_reserve(
+    context: Context, machines: list[Machine], further_archive_count: int = 0
+) -> SpaceReserve:
+    """Return the job's needs, once machines and as many more as min_workers requires train.
+
+    It has up to further_archive_count archives beyond MAX_RESERVED_ARCHIVE_COUNT.
+    """
     worker_count = max(1, sum(map(count_computing_workers, machines)))
     required_count = -(-context.run.options.min_workers * len(machines) // worker_count)
     machine_count = max(1, len(machines), required_count)
-    return count_reserved_bytes(context, context.head_step, machine_count)[0] // RESERVED_SAVE_COUNT
+    rolling_bytes, archive_bytes = count_reserved_bytes(
+        context, context.head_step, machine_count, further_archive_count
+    )
+    if not (save_bytes := rolling_bytes // RESERVED_SAVE_COUNT):
+        return SpaceReserve()
+    checkpoint_count = archive_bytes // save_bytes + STABLE_SAVE_COUNT
+    stable_count = sum(not machine.is_preemptible for machine in machines)
+    state_bytes = STATE_BYTES_PER_VALUE * context.layout.parameter_count
+    stable_share = state_bytes // stable_count if 0 < stable_count < machine_count else 0
+    return SpaceReserve(save_bytes, checkpoint_count * save_bytes, checkpoint_count * stable_share)
 
 
 class CopyBudget:

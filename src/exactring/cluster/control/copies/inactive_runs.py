@@ -8,7 +8,8 @@ import itertools
 import math
 
 from exactring.cluster import protocol
-from exactring.cluster.control.copies.disk_space import count_save_bytes
+from exactring.cluster.control.copies.disk_space import compute_reserve
+from exactring.cluster.control.copies.spare_saves import MAX_RESERVED_ARCHIVE_COUNT
 from exactring.cluster.control.membership.peer_lists import describe_peer
 from exactring.cluster.control.roster import Machine, Worker
 from exactring.cluster.control.term_state import TermState
@@ -29,7 +30,8 @@ class InactiveRunRepair:
         self._known_machines: list[Machine] = []  # the roster's list at the last change
         self._machine_ids: set[MachineId] = set()  # that have been usable since the last sweep
         self._lost_at_s: dict[MachineId, float] = {}  # of those that are not usable now
-        self._pending: list[Machine] = []  # of the current sweep
+        self._pending_ids: set[MachineId] = set()  # an absent one is asked when it returns
+        self._has_swept = False
         self._request: tuple[Worker, int, float] | None = None  # with its number and deadline
 
     def receive_reply(self, worker: Worker, reply: protocol.CopiesRestored) -> None:
@@ -45,15 +47,18 @@ class InactiveRunRepair:
             if roster.is_connected(self._request[0]) and context.now_s < self._request[2]:
                 return
             self._finish_request(is_complete=False)
-        if not self._pending and context.now_s >= self._compute_due_time_s():
-            self._pending, self._due_at_s = list(roster.list_usable()), math.inf
-            oldest_s = context.now_s - RETURN_WAIT * context.timeout_s
-            self._machine_ids -= {key for key, at_s in self._lost_at_s.items() if at_s <= oldest_s}
-            self._lost_at_s = {
-                key: at_s for key, at_s in self._lost_at_s.items() if at_s > oldest_s
-            }
-        if self._pending:
-            self._request_copies(self._pending.pop())
+        staying = [machine for machine in roster.list_usable() if not machine.is_leaving]
+        if machine := next((m for m in staying if m.id in self._pending_ids), None):
+            self._request_copies(machine, staying)
+        elif context.now_s >= self._compute_due_time_s():
+            self._start_sweep()
+
+    def _start_sweep(self) -> None:
+        oldest_s = self._context.now_s - RETURN_WAIT * self._context.timeout_s
+        for key in [key for key, at_s in self._lost_at_s.items() if at_s <= oldest_s]:
+            self._machine_ids.remove(key)
+            del self._lost_at_s[key]
+        self._pending_ids, self._due_at_s, self._has_swept = set(self._machine_ids), math.inf, True
 
     def _track_machines(self) -> None:
         context, usable = self._context, self._roster.list_usable()
@@ -61,7 +66,9 @@ class InactiveRunRepair:
             return
         self._known_machines, ids = usable, {machine.id for machine in usable}
         if any(m.id not in self._machine_ids and not m.is_preemptible for m in usable):
-            self._schedule_sweep(START_WAIT)  # it may be the first stable machine, or a new zone
+            self._schedule_sweep(START_WAIT)  # it may be the first stable machine
+        if self._has_swept:  # a late machine may have the only copy of something
+            self._pending_ids |= ids - self._machine_ids
         self._machine_ids |= ids
         lost_ids = self._machine_ids - ids
         self._lost_at_s = {key: self._lost_at_s.get(key, context.now_s) for key in lost_ids}
@@ -79,13 +86,10 @@ class InactiveRunRepair:
         if not is_complete:
             self._schedule_sweep(RETRY_INTERVAL)
 
-    def _request_copies(self, machine: Machine) -> None:
+    def _request_copies(self, machine: Machine, staying: list[Machine]) -> None:
         context, number = self._context, next(self._numbers)
-        staying = [item for item in self._roster.list_usable() if not item.is_leaving]
-        if machine not in staying:  # it hands over, or has restarted
-            self._finish_request(is_complete=bool(machine.workers) and machine.is_leaving)
-            return
+        self._pending_ids.remove(machine.id)
         worker, peers = machine.workers[min(machine.workers)], list(map(describe_peer, staying))
-        request = protocol.RestoreCopies(number, peers, count_save_bytes(context, staying))
-        context.send(worker.connection_id, request)
+        reserve = compute_reserve(context, staying, MAX_RESERVED_ARCHIVE_COUNT)
+        context.send(worker.connection_id, protocol.RestoreCopies(number, peers, reserve))
         self._request = worker, number, context.now_s + REPLY_TIMEOUT_FACTOR * context.timeout_s

@@ -11,7 +11,7 @@ from exactring.cluster import protocol
 from exactring.cluster.consensus.quorum import count_write_quorum
 from exactring.cluster.control.commit.publisher import Publisher
 from exactring.cluster.control.commit.voters import MIN_VOTER_COUNT
-from exactring.cluster.control.copies.disk_space import count_save_bytes
+from exactring.cluster.control.copies.disk_space import compute_reserve
 from exactring.cluster.control.copies.placement import MIN_HOLDER_COUNT
 from exactring.cluster.control.membership.generation import Generation
 from exactring.cluster.control.membership.peer_lists import PeerLists, describe_peer
@@ -189,8 +189,8 @@ class Handover:
                 continue
             if request is None:
                 peers = list(map(describe_peer, receivers))
-                byte_count = count_save_bytes(self._context, receivers)
-                request = protocol.ConfirmCopies(next(self._numbers), peers, byte_count)
+                reserve = compute_reserve(self._context, receivers)
+                request = protocol.ConfirmCopies(next(self._numbers), peers, reserve)
             if not set(receivers).issuperset(leave.holders):
                 leave.confirmed_number, leave.holders = -1, []
             if is_final and leave.final_number is None:

@@ -7,7 +7,7 @@ from collections.abc import Callable, Iterator, Sequence
 
 from exactring.cluster.machine.events import CopiesChecked
 from exactring.cluster.machine.handover.sender import Confirmation, CopySender
-from exactring.cluster.protocol import Peer
+from exactring.cluster.protocol import Peer, SpaceReserve
 
 RETRY_INTERVAL_S = 0.25
 MAX_NAMED_PART_COUNT = 50
@@ -20,12 +20,12 @@ def repeat_attempts(
     list_peers: Callable[[], Sequence[Peer]],
     timeout_s: float,
     is_cancelled: threading.Event,
-    save_byte_count: int | None = None,
+    reserve: SpaceReserve | None = None,
 ) -> Iterator[Confirmation]:
     """Yield the result of each attempt, up to the first that is complete."""
     warning_due_at_s = time.monotonic() + timeout_s
     while not is_cancelled.is_set():
-        yield (result := sender.confirm_copies(list_peers(), timeout_s, save_byte_count))
+        yield (result := sender.confirm_copies(list_peers(), timeout_s, reserve))
         if result.is_complete:
             return
         if time.monotonic() >= warning_due_at_s:  # SIGKILL may come before the last message

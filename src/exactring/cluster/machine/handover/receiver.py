@@ -27,6 +27,7 @@ from exactring.cluster.network.blob_transfer import receive_blobs
 from exactring.cluster.network.chunk_transfer import receive_chunks
 from exactring.cluster.network.handover_messages import (
     ChunkOffer,
+    CopyKind,
     HandoverRequest,
     HistoryOffer,
     ListingRequest,
@@ -64,7 +65,7 @@ class CopyReceiver:
         is_preemptible: bool = False,
     ) -> None:
         self._directory, self._disk_id = directory, disk_id
-        self._is_preemptible, self._space = is_preemptible, ReceiverSpace(directory)
+        self._is_preemptible, self._space = is_preemptible, ReceiverSpace(directory, is_preemptible)
         self._history_lock = threading.Lock()
         self._step_locks = [threading.Lock() for _ in range(_STEP_LOCK_COUNT)]
         self._supervisor = supervisor or SupervisorLink()
@@ -99,14 +100,16 @@ class CopyReceiver:
 
     def _build_listing(self, request: ListingRequest) -> PeerListing:
         runs, peers = list(map(self._list_run, request.runs)), read_peers(self._directory)
-        byte_count, permanent_count = self._space.count_available_bytes(request.save_byte_count)
+        byte_count, archive_count, inactive_count = self._space.count_available_bytes(
+            request.reserve
+        )
         return PeerListing(
             is_leaving=self.is_leaving,
             free_byte_count=byte_count,
             runs=runs,
             disk_id=self._disk_id,
             former_disk_ids=tuple(item.disk_id for item in peers.former_machines),
-            rolling_byte_count=byte_count - permanent_count,
+            kept_byte_counts=(0, byte_count - archive_count, byte_count - inactive_count),
             is_preemptible=self._is_preemptible,
         )
 
@@ -151,20 +154,20 @@ class CopyReceiver:
         send_value(connection, missing := [key for key in offer.keys if key not in durable])
         states = receive_chunks(connection, [state_hash for _, state_hash in missing])
         received = {key: state for key, state in zip(missing, states, strict=True) if state}
-        is_permanent = offer.is_permanent or path != self._directory
+        kind = offer.kind if path == self._directory else CopyKind.INACTIVE_RUN
         # After a failure, the sender tries another machine.
         with self._step_locks[step % _STEP_LOCK_COUNT], suppress(OSError):
             durable |= store.find_durable_chunks(step, received)  # of a concurrent sender
             if chunks := [ChunkState(*key, s) for key, s in received.items() if key not in durable]:
                 byte_count = sum(len(chunk.content) for chunk in chunks)
-                with self._space.claim_bytes(byte_count, offer.save_byte_count, is_permanent):
+                with self._space.claim_bytes(byte_count, offer.reserve, kind):
                     store.write_chunks(step, chunks)
                 durable.update(received)
                 self.write_count += 1
         self._send_confirmation(connection, set(missing) - durable)
 
     def _receive_history(self, connection: Connection, offer: HistoryOffer) -> None:
-        available_count = self._space.count_available_bytes(offer.save_byte_count)[0]
+        available_count = self._space.count_available_bytes(offer.reserve)[CopyKind.RECENT_SAVE]
         if offer.byte_count > available_count and self._find_run(offer.run) is None:
             return  # before it has a directory
         path = self._open_run(offer.run)
@@ -177,7 +180,7 @@ class CopyReceiver:
             self._send_confirmation(connection, True)
             return
         byte_count = max(0, offer.byte_count - store.count_history_bytes())
-        claim = self._space.claim_bytes(byte_count, offer.save_byte_count, is_permanent=False)
+        claim = self._space.claim_bytes(byte_count, offer.reserve, CopyKind.RECENT_SAVE)
         with claim if is_inactive else nullcontext():
             send_value(connection, True)
             history = receive_value(connection, History)

@@ -8,7 +8,7 @@ from pathlib import Path
 
 from exactring.cluster.machine.handover.peer_client import PeerClient
 from exactring.cluster.machine.leave import REQUIRED_COPY_COUNT
-from exactring.cluster.network.handover_messages import ChunkKey, RunListing
+from exactring.cluster.network.handover_messages import ChunkKey, CopyKind, RunListing
 
 # A disk with room for this multiple of the sender's share of a run is as good as a larger one.
 AMPLE_SPACE_FACTOR = 16
@@ -20,7 +20,7 @@ class Receiver:
     runs: dict[Path, RunListing]  # by the run's directory on the sender
     is_preemptible: bool
     free_byte_count: int  # less the planned copies; 0 once it has refused one
-    rolling_byte_count: int  # the part of that which is not available for permanent copies
+    kept_byte_counts: tuple[int, ...]  # the part of that which each CopyKind must leave
     # By run and step. It outlives an attempt, as far as the next listing still has the keys.
     confirmed: defaultdict[tuple[Path, int], set[ChunkKey]]
     has_failed: bool = False
@@ -29,8 +29,8 @@ class Receiver:
     def zone(self) -> str | None:
         return self.client.peer.zone
 
-    def count_available_bytes(self, is_permanent: bool) -> int:
-        return self.free_byte_count - is_permanent * self.rolling_byte_count
+    def count_available_bytes(self, kind: CopyKind) -> int:
+        return self.free_byte_count - self.kept_byte_counts[kind]
 
 
 def count_stable(receivers: Iterable[Receiver]) -> int:
@@ -60,12 +60,12 @@ class ChunkPlacement:
     """The choices for one checkpoint. Machines that leave together choose the same receivers."""
 
     def __init__(
-        self, receivers: list[Receiver], stable_count: int, is_permanent: bool, run_byte_count: int
+        self, receivers: list[Receiver], stable_count: int, kind: CopyKind, run_byte_count: int
     ) -> None:
         """run_byte_count is the size of all retained chunks of the run on the sender."""
         self._working = [receiver for receiver in receivers if not receiver.has_failed]
         self._stable = [receiver for receiver in self._working if not receiver.is_preemptible]
-        self._stable_count, self._is_permanent = stable_count, is_permanent
+        self._stable_count, self._kind = stable_count, kind
         self._has_zones = len({receiver.zone for receiver in self._working}) > 1
         # A disk that is much smaller than two others gets only the copies that need it.
         counts = sorted(receiver.free_byte_count for receiver in self._working)
@@ -102,7 +102,7 @@ class ChunkPlacement:
         start = offset % len(receivers)
         for kept_byte_count in (self._ample_byte_count, 0):
             for receiver in itertools.chain(receivers[start:], receivers[:start]):
-                if receiver.count_available_bytes(self._is_permanent) >= size + kept_byte_count:
+                if receiver.count_available_bytes(self._kind) >= size + kept_byte_count:
                     yield receiver
 
 

@@ -8,6 +8,8 @@ from contextlib import contextmanager
 from pathlib import Path
 
 from exactring.cluster.control.copies.spare_saves import RESERVED_SAVE_COUNT
+from exactring.cluster.network.handover_messages import CopyKind
+from exactring.cluster.protocol import SpaceReserve
 from exactring.storage.directories.history_reader import HistoryReader
 from exactring.storage.directories.machine_record import read_run_entry
 
@@ -15,34 +17,38 @@ RECORD_BYTES = 1 << 20  # for the commit records
 
 
 class ReceiverSpace:
-    """Thread-safe. A save_byte_count is the leader's size of this machine's share, or None."""
+    """Thread-safe. A reserve is None without a leader, and the saves are then measured."""
 
-    def __init__(self, directory: Path) -> None:
-        self._directory, self._lock = directory, threading.Lock()
+    def __init__(self, directory: Path, is_preemptible: bool) -> None:
+        self._directory, self._is_preemptible = directory, is_preemptible
+        self._lock = threading.Lock()
         self._claimed_byte_count = 0  # of the writes in progress
 
-    def count_available_bytes(self, save_byte_count: int | None) -> tuple[int, int]:
-        """Return the room for a recent save of the current run, and that for permanent copies.
+    def count_available_bytes(self, reserve: SpaceReserve | None) -> tuple[int, int, int]:
+        """Return the room for each CopyKind.
 
-        As in a repair, the first leaves room for one save, and the second for all rolling saves.
+        As in a repair, a recent save leaves room for the next one, and an archive for all rolling
+        saves. Nothing deletes an inactive run's copy, so it leaves room for the rest of the job.
         """
         sizes = self._list_save_sizes()
-        if save_byte_count is None:
+        if reserve is None:
             summary = read_run_entry(self._directory).summary
             is_finished = summary is not None and bool(summary.finished_job_hashes)
-            save_byte_count = 0 if is_finished else max(sizes, default=0)
-        byte_count = shutil.disk_usage(self._directory).free - self._claimed_byte_count
-        byte_count -= RECORD_BYTES + save_byte_count
-        rolling_byte_count = max(0, (RESERVED_SAVE_COUNT - 1) * save_byte_count - sum(sizes))
-        return max(0, byte_count), max(0, byte_count - rolling_byte_count)
+            reserve = SpaceReserve(0 if is_finished else max(sizes, default=0))
+        recent = shutil.disk_usage(self._directory).free - self._claimed_byte_count
+        recent -= RECORD_BYTES + reserve.save_byte_count
+        archive = recent - max(0, (RESERVED_SAVE_COUNT - 1) * reserve.save_byte_count - sum(sizes))
+        inactive = archive - reserve.later_byte_count
+        inactive -= 0 if self._is_preemptible else reserve.stable_byte_count
+        return max(0, recent), max(0, archive), max(0, inactive)
 
     @contextmanager
     def claim_bytes(
-        self, byte_count: int, save_byte_count: int | None, is_permanent: bool
+        self, byte_count: int, reserve: SpaceReserve | None, kind: CopyKind
     ) -> Iterator[None]:
         """Count byte_count as used during the block. Raises OSError if it is not available."""
         with self._lock:
-            if byte_count > self.count_available_bytes(save_byte_count)[is_permanent]:
+            if byte_count > self.count_available_bytes(reserve)[kind]:
                 raise OSError(errno.ENOSPC, f"{byte_count=} would leave no room for the saves")
             self._claimed_byte_count += byte_count
         try:

@@ -37,12 +37,13 @@ from exactring.cluster.machine.supervisor_link import SupervisorLink
 from exactring.cluster.network.handover_messages import (
     ChunkKey,
     ChunkOffer,
+    CopyKind,
     HistoryOffer,
     PeerListing,
     RunKey,
     RunListing,
 )
-from exactring.cluster.protocol import Peer
+from exactring.cluster.protocol import Peer, SpaceReserve
 from exactring.cluster.replica import Replica
 from exactring.storage.commit_record import History, MachineId
 from exactring.storage.directories.blobs import DamagedHistoryError
@@ -100,16 +101,16 @@ class CopySender:
         self._sent_parts: set[tuple[Peer, Path, str, int]] = set()  # of blobs, by hash and index
         self._can_complete = False  # the current attempt has enough receivers
         self._has_silent_peer = False  # in the current attempt
-        self._save_byte_count: int | None = None  # likewise
+        self._reserve: SpaceReserve | None = None  # likewise
 
     def confirm_copies(
-        self, peers: Sequence[Peer], timeout_s: float, save_byte_count: int | None = None
+        self, peers: Sequence[Peer], timeout_s: float, reserve: SpaceReserve | None = None
     ) -> Confirmation:
         """Make one attempt, in which other peers take the place of those that fail.
 
-        save_byte_count is that of ConfirmCopies. Without a leader, the receivers measure it.
+        reserve is that of ConfirmCopies. Without a leader, the receivers measure it.
         """
-        result, self._unreadable, self._save_byte_count = Confirmation(), set(), save_byte_count
+        result, self._unreadable, self._reserve = Confirmation(), set(), reserve
         with ThreadPoolExecutor(MAX_PARALLEL_REQUESTS, "handover") as executor:
             try:
                 self._runs = map_run_directories(self._directory)
@@ -152,7 +153,7 @@ class CopySender:
 
     def _read_listing(self, client: PeerClient) -> PeerListing | OSError:
         try:
-            return client.read_listing(list(self._runs.values()), self._save_byte_count)
+            return client.read_listing(list(self._runs.values()), self._reserve)
         except OSError as error:
             return error
 
@@ -163,7 +164,7 @@ class CopySender:
             confirmed.update({(path, step): set(keys) for step, keys in run.chunks.items()})
         for (path, step), keys in confirmed.items():
             keys.intersection_update(runs[path].chunks.get(step, ()) if path in runs else ())
-        byte_counts = listing.free_byte_count, listing.rolling_byte_count
+        byte_counts = listing.free_byte_count, listing.kept_byte_counts
         return Receiver(client, runs, listing.is_preemptible, *byte_counts, confirmed)
 
     def _exclude_moved(
@@ -290,15 +291,16 @@ class CopySender:
         run_byte_count = sum(sum(sizes.values()) for sizes in steps.values() if sizes)
         offers: defaultdict[Receiver, list[ChunkOffer]] = defaultdict(list)
         for step, sizes in steps.items():
-            is_permanent = not run.is_current or step < first_recent_step
-            placement = ChunkPlacement(receivers, stable_count, is_permanent, run_byte_count)
+            kind = CopyKind.ARCHIVE if step < first_recent_step else CopyKind.RECENT_SAVE
+            kind = kind if run.is_current else CopyKind.INACTIVE_RUN
+            placement = ChunkPlacement(receivers, stable_count, kind, run_byte_count)
             byte_counts: dict[Receiver, int] = {}
             for receiver, key, size in self._assign_chunks(
                 path, step, sizes or {}, receivers, placement
             ):
                 if byte_counts.get(receiver, MAX_OFFER_BYTES) >= MAX_OFFER_BYTES:
                     disk_id, byte_counts[receiver] = receiver.client.peer.machine.disk_id, 0
-                    offer = ChunkOffer(disk_id, run, step, [], is_permanent, self._save_byte_count)
+                    offer = ChunkOffer(disk_id, run, step, [], kind, self._reserve)
                     offers[receiver].append(offer)
                 offers[receiver][-1].keys.append(key)
                 byte_counts[receiver] += size
@@ -373,7 +375,7 @@ class CopySender:
             promise=store.read_promise(),
             file_hashes=list_offered_files(store, record),
             byte_count=store.count_history_bytes(),
-            save_byte_count=self._save_byte_count,
+            reserve=self._reserve,
         )
         return client.offer_history(offer, read_history, store.blobs, record_part)
 

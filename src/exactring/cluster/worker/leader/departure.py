@@ -70,7 +70,7 @@ class Departure:
     ) -> None:
         sender, timeout_s = self._sender, self._resources.failure_timeout_s
         for result in repeat_attempts(
-            sender, lambda: request.peers, timeout_s, is_superseded, request.save_byte_count
+            sender, lambda: request.peers, timeout_s, is_superseded, request.reserve
         ):
             self._resources.supervisor.send_report(summarize_attempt(result))
             if result.is_complete:

@@ -1,0 +1,70 @@
+"""When the leader has the machines restore the copies of an unexported inactive run."""
+
+import pytest
+
+from exactring.cluster import protocol
+from exactring.cluster.control.copies.inactive_runs import RETURN_WAIT, START_WAIT
+from exactring.storage.commit_record import MachineId, RetainedRun
+from tests.simulation.scaling import kill_machines
+from tests.simulation.worker import Worker
+from tests.simulation.world import run_for
+from tests.support.simulation.correlated_faults import destroy_machines
+from tests.support.simulation.large_clusters import get_leader
+from tests.support.simulation.steady_worlds import create_steady_world
+
+
+@pytest.fixture
+def world(monkeypatch):
+    """Its requests has each machine's last RestoreCopies."""
+    world, receive = create_steady_world(6, timeout_s=1.0, stable_count=3), Worker.receive
+    world.requests = {}
+
+    def answer_request(worker, connection, message):
+        if isinstance(message, protocol.RestoreCopies):
+            world.requests[worker.host] = message
+            connection.send(protocol.CopiesRestored(message.number, is_complete=True))
+        receive(worker, connection, message)
+
+    monkeypatch.setattr(Worker, "receive", answer_request)
+    run = RetainedRun(
+        run_id="earlier",
+        settings_hash="0" * 64,
+        job_hashes=("0" * 64,),
+        step=1,
+        chain_hash="0" * 64,
+        record_order=(1, 1),
+        holders=(MachineId("gone", "gone"),),
+    )
+    get_leader(world)._discovery.catalog.add_runs([run])
+    run_for(world, 2 * START_WAIT)
+    assert world.requests.keys() == world.workers.keys()
+    return world
+
+
+def test_short_absence_starts_no_sweep(world):
+    world.requests.clear()
+    kill_machines(world, [name := min(world.workers)])
+    run_for(world, RETURN_WAIT / 2)
+    world.start_workers(name)
+    run_for(world, 2 * START_WAIT)
+    assert not world.requests
+
+
+@pytest.mark.parametrize("absence_s", [1.5, 2 * RETURN_WAIT])
+def test_machine_that_is_absent_when_a_sweep_begins_is_asked_later(world, absence_s):
+    lost, restarted = sorted(world.preemptible_names)[:2]
+    destroy_machines(world, [lost])
+    run_for(world, RETURN_WAIT - 1)
+    kill_machines(world, [restarted])
+    world.requests.clear()
+    run_for(world, absence_s)
+    world.start_workers(restarted)
+    run_for(world, 2)
+    assert world.requests.keys() == world.workers.keys()
+
+
+def test_sweep_leaves_room_for_the_archives_and_the_stable_copies(world):
+    for reserve in (request.reserve for request in world.requests.values()):
+        assert (
+            min(reserve.later_byte_count, reserve.stable_byte_count) > reserve.save_byte_count > 0
+        )
