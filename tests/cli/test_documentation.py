@@ -93,8 +93,8 @@ def test_relative_links_resolve(path):
 
 
 def test_known_issues_and_expected_failures_correspond():
-    text = "".join(read_prose(ROOT / "docs" / x) for x in ("known-issues.md", "compatibility.md"))
-    documented = set(re.findall(r"\]\(\.\./(tests/\S+?\.py)\)", text))
+    text = read_prose(ROOT / "README.md").partition("## Known issues")[2]
+    documented = set(re.findall(r"\]\((tests/\S+?\.py)\)", text))
     marked = {
         str(path.relative_to(ROOT))
         for path in ROOT.glob("tests/**/*.py")
