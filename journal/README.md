@@ -59,6 +59,7 @@ The [manual](../README.md#manual) describes the present. [`bugs/`](bugs/) has th
 - [control-store](control-store.md): SQLite or etcd for elections, and as one more witness.
 - [voters](voters.md): 15 voters, and a leader whose work is linear.
 - [choosing-the-head](choosing-the-head.md): Without a stored record, wait for every voter; two cases that no rule decides.
+- [skipped-voters](skipped-voters.md): When a leader may do without a voter's disk.
 - [cluster-record](cluster-record.md): The current commit record lists and adopts the inactive runs.
 - [saving](saving.md): The workers choose the saved step, inside a step.
 - [machine-record](machine-record.md): One mirrored record instead of a data directory's loose files.
@@ -122,6 +123,7 @@ The [manual](../README.md#manual) describes the present. [`bugs/`](bugs/) has th
 - [scattered-exclusions](scattered-exclusions.md): Packed ranges and bitmaps.
 - [exact-exclusions](exact-exclusions.md): One comparison of keys for every route.
 - [accounted-keys](accounted-keys.md): Detecting changed keys instead of listing their spellings.
+- [key-kinds](key-kinds.md): Deciding a key column's kind from all of its cells.
 - [unexplained-key-layouts](unexplained-key-layouts.md): Refusing every new layout of keys that nothing explains.
 
 ## Audit and scoring
