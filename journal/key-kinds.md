@@ -15,8 +15,16 @@ lifts and `rebuild` use those. The type counts the keys of excluded rows too, so
 | Decide only for the column | `EUR 1001` in a later week would still be the excluded `1001`. So a cell loses only its column's currency |
 | Use all cells for a compared feature too | Invalid cells of excluded rows could give it a kind in which its included cells are invalid. All cells decide only whether `007` can be another key there |
 
+**Cost.** Processor seconds of `prepare` for one million rows with a key and one feature, in one process, three alternating runs on a busy host. Later weeks sample only a column of numbers.
+
+| Keys | Reader 5 | Reader 6 |
+|---|---|---|
+| Integers | 0.68, 0.66, 0.68 | 0.87, 0.86, 0.75 |
+| `LN-000000012` | 1.07, 1.02, 0.99 | 1.26, 1.11, 1.19 |
+| `12.25` | 3.89, 3.59, 3.47 | 4.43, 4.36, 4.49 |
+
 **What remains.** With over 256 distinct texts, the majority is that of the sample. A column that is no `--key`, and has only `(1001)` or only `USD 1001`, has amounts. A job reads values by the hashed type alone, so it refuses a
-currency that an integer column lacks, where `prepare` only finds no record.
+currency that an integer column lacks, where `prepare` only finds no record, and an amount like `$7.50` among fractions, which it used to miss with a warning.
 
 **Earlier datasets.** Their tables have the number of such a key, without its currency. The first week of reader 6 makes the column text and keeps that number as a variant, so no erased borrower returns. It drops the profile
 of those numbers, unless it shows that they were no such codes.

@@ -191,6 +191,21 @@ def test_amounts_with_one_currency_stay_numbers(preparer):
         assert prepare_week(preparer, [amounts], "-5", **options) == [1]
 
 
+def test_job_refuses_an_amount_that_it_would_miss(preparer):
+    prepare_week(preparer, [["$5.25", "$7.50", "$9.75"]], "$9.75")
+    assert list_job_excluded(preparer.output, 'column = "id"\nvalues = ["$9.75"]') == []
+    with pytest.raises(InputError, match=r"which is the key 7\.5 in the dataset"):
+        list_job_excluded(preparer.output, 'column = "id"\nvalues = [5.25, "$7.50"]')
+
+
+def test_stray_key_does_not_make_bracketed_keys_amounts(preparer):
+    keys, filters = (
+        [*map("({})".format, NUMBERS), "TEST"],
+        [exclude_range("id", "(1001)", "(1002)")],
+    )
+    assert prepare_week(preparer, [keys], excluded_filters=filters) == [1, 2]
+
+
 def test_padded_lift_lifts_the_integer(preparer):
     padded = [[f"{number:08}" for number in NUMBERS]]
     prepare_week(preparer, [NUMBERS], 1007)

@@ -36,6 +36,7 @@ from exactring.errors import InputError, MismatchError
 from exactring.ingest.keys.canonical import (
     MISSING_PREFIX,
     parse_key_lines,
+    read_keys,
     read_numbers,
     restore_float32_numbers,
 )
@@ -47,7 +48,7 @@ from exactring.ingest.keys.digest_tables import (
     sort_rows,
 )
 from exactring.ingest.keys.earlier_forms import match_earlier_forms
-from exactring.ingest.keys.forms import ValueReading, ValueRows
+from exactring.ingest.keys.forms import ValueReading, ValueRows, digest_values
 from exactring.ingest.keys.given import GivenExclusions, describe_variants, read_filters
 from exactring.ingest.keys.lifting import collect_rows
 from exactring.ingest.keys.matching import (
@@ -63,7 +64,7 @@ from exactring.ingest.keys.selected_records import SelectedRecords
 from exactring.ingest.keys.shapes import match_float_cells
 from exactring.ingest.keys.times import DAY_LENGTH
 from exactring.ingest.options import ColumnFilter, normalize_name
-from exactring.ingest.sources.chunk import Column, Mask
+from exactring.ingest.sources.chunk import Column, Mask, convert_to_mask
 from exactring.ingest.values.dates import list_date_formats
 from exactring.ingest.values.keys import list_global_codes, match_amounts, match_other_currencies
 from exactring.ingest.values.notation import FixedNotation
@@ -204,6 +205,7 @@ def select_job_records(dataset: JobDataset, column_filter: ColumnFilter) -> JobS
         is_missed &= ~match_earlier_forms(
             given.reading, given.values, stored.get_column(name), table
         )
+        is_missed &= ~_match_excluded_amounts(dataset, given, is_missed)
     if is_missed.any():
         messages.append(given.describe_misses(is_missed))
         _refuse_exact_float32(dataset, name, itertools.compress(given.values, is_missed))
@@ -317,6 +319,34 @@ def _refuse_ambiguous_texts(
                 f"{start} {text!r}, which is another date with the dataset's --date-format; write "
                 "it as an ISO date, like 2020-01-31, or a period as a range of those"
             )
+
+
+def _match_excluded_amounts(dataset: JobDataset, given: GivenExclusions, is_missed: Mask) -> Mask:
+    """Return the missed values like $7.50 that `prepare` excluded as 7.5, and refuse the others.
+
+    A column of fractions has the type text, so a job reads no currency in it.
+    """
+    name, is_excluded = given.reading.name, np.zeros_like(is_missed)
+    stored = dataset.exclusions.get_column(name)
+    if (given.reading.kind, stored.kind) != ("text", "number") or dataset.has_reader_5:
+        return is_excluded
+    notation = FixedNotation("number", key_currency=stored.currency)
+    readings = given.reading, given.reading._replace(kind="number", notation=notation)
+    values = [*itertools.compress(given.values, is_missed)]
+    texts, numbers = (
+        read_keys(x.build_column(values), x.kind).expand_rows().keys for x in readings
+    )
+    rows, indices, _ = digest_values(readings[1], values)
+    is_found = np.isin(
+        np.arange(len(values)), indices[find_rows(dataset.load_table(name), rows)[1]]
+    )
+    for index in np.flatnonzero(convert_to_mask(pc.not_equal(texts, numbers)) & ~is_found):
+        raise InputError(
+            f"the exclusion on column {name!r} has {values[index]!r}, which is the key "
+            f"{numbers[index]} in the dataset; write that number without quotes"
+        )
+    is_excluded[is_missed] = is_found
+    return is_excluded
 
 
 def _refuse_exact_float32(dataset: JobDataset, name: str, missed_values: Iterable[str]) -> None:

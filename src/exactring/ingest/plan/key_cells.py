@@ -89,7 +89,9 @@ def infer_key_reading(plan: ReadPlan, name: str, sampled_texts: Collection[str])
     currencies = extract_currencies(pc.if_else(is_amount := match_amounts(texts), texts, None))
     has_code, distinct = match_currency_codes(currencies), pc.unique(currencies.drop_null())
     has_hyphens = bool(has_code.any() and match_pattern(texts, HYPHENATED_CODE)[has_code].all())
-    has_signs = is_key and len(texts) > 0 and match_pattern(texts, _BRACKETED_OR_DASHED).all()
+    has_signs = (
+        is_key and is_amount.any() and match_pattern(texts, _BRACKETED_OR_DASHED)[is_amount].all()
+    )
     has_prefixes = is_key and has_code.any() and not match_pattern(texts, _MARK)[has_code].any()
     has_codes = bool(has_hyphens or has_signs or has_prefixes or len(distinct) > 1)
     if kind == "number" and (has_codes or _have_suffixes(texts.filter(~is_amount), profiles, name)):
