@@ -6,7 +6,7 @@
 
 **Cause.** The receiver left room only for three rolling saves at an equal share.
 
-**Fix.** The leader names a `SpaceReserve`: one save, the later archives and spare saves, and a stable machine's share. A copy of an inactive run leaves all three free. A handover counts up to 16 later archives, and a sweep up to 2000.
+**Fix.** The leader names a `SpaceReserve`: one save, the later archives and spare saves, and a stable machine's share. A copy of an inactive run leaves all three free. A handover counts up to 16 later archives, and a sweep up to 2000. A sweep counts from step 0, so a finished job leaves room for the next.
 
 **Test.** `test_sweep_leaves_room_for_the_archives_and_the_stable_copies` in `tests/simulation/test_inactive_run_repair.py` failed before.
 `test_only_an_inactive_run_leaves_room_for_the_rest_of_the_job` in `tests/cluster/test_handover_release.py` covers the receiver.

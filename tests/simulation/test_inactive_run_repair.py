@@ -14,9 +14,10 @@ from tests.support.simulation.steady_worlds import create_steady_world
 
 
 @pytest.fixture
-def world(monkeypatch):
+def world(request, monkeypatch):
     """Its requests has each machine's last RestoreCopies."""
-    world, receive = create_steady_world(6, timeout_s=1.0, stable_count=3), Worker.receive
+    fields = {"timeout_s": 1.0, "stable_count": 3} | getattr(request, "param", {})
+    world, receive = create_steady_world(6, **fields), Worker.receive
     world.requests = {}
 
     def answer_request(worker, connection, message):
@@ -63,6 +64,9 @@ def test_machine_that_is_absent_when_a_sweep_begins_is_asked_later(world, absenc
     assert world.requests.keys() == world.workers.keys()
 
 
+@pytest.mark.parametrize(
+    "world", [{}, {"step_count": 20}], ids=["running", "finished"], indirect=True
+)
 def test_sweep_leaves_room_for_the_archives_and_the_stable_copies(world):
     for reserve in (request.reserve for request in world.requests.values()):
         assert (

@@ -26,9 +26,9 @@ def count_reserved_bytes(
 
 
 def compute_reserve(
-    context: Context, machines: list[Machine], further_archive_count: int = 0
+    context: Context, step: int, machines: list[Machine], further_archive_count: int = 0
 ) -> SpaceReserve:
-    """Return the job's needs, once machines and as many more as min_workers requires train.
+    """Return the job's needs after step, on machines and as many more as min_workers requires.
 
     It has up to further_archive_count archives beyond MAX_RESERVED_ARCHIVE_COUNT.
     """
@@ -36,7 +36,7 @@ def compute_reserve(
     required_count = -(-context.run.options.min_workers * len(machines) // worker_count)
     machine_count = max(1, len(machines), required_count)
     rolling_bytes, archive_bytes = count_reserved_bytes(
-        context, context.head_step, machine_count, further_archive_count
+        context, step, machine_count, further_archive_count
     )
     if not (save_bytes := rolling_bytes // RESERVED_SAVE_COUNT):
         return SpaceReserve()

@@ -189,7 +189,7 @@ class Handover:
                 continue
             if request is None:
                 peers = list(map(describe_peer, receivers))
-                reserve = compute_reserve(self._context, receivers)
+                reserve = compute_reserve(self._context, self._context.head_step, receivers)
                 request = protocol.ConfirmCopies(next(self._numbers), peers, reserve)
             if not set(receivers).issuperset(leave.holders):
                 leave.confirmed_number, leave.holders = -1, []
