@@ -6,7 +6,7 @@
 
 **Cause.** Typer calls `stat` for each path option, paths were resolved on the main thread and the event loop, and both child processes were awaited without a timeout. Two checks at the start knew only the outages of an object store.
 
-**Fix.** These options are parsed without a system call, and resolved once with a timeout. Every call on them runs in a thread or a child, beside a `stat` that must answer within 15 s. A timeout for the whole call would fail a large export.
+**Fix.** These options, and `JOB`, which may be a backup, are parsed without a system call, and resolved once with a timeout. Every call on them runs in a thread or a child, beside a `stat` that must answer within 15 s. A timeout for the whole call would fail a large export.
 A cached `stat` can hide a hung read, so a child that uses neither processor time nor I/O for 300 s (export) or 120 s (validation) is ended too. `is_transient_error` decides what is an outage.
 
 **Tests.** `test_hung_paths.py`.

@@ -33,7 +33,8 @@ from exactring.system.resources import choose_worker_threads
 _logger = logging.getLogger(__name__)
 
 JobOrBundleArgument = Annotated[
-    Path, Argument(metavar="JOB", help="A job file, a bundle or a backup.")
+    Path,  # see run_options.BackupOption for the parser
+    Argument(metavar="JOB", parser=Path, help="A job file, a bundle or a backup."),
 ]
 
 

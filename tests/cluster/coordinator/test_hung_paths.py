@@ -10,6 +10,7 @@ from tests.support.commands import (
     COMMAND_TIMEOUT_S,
     ENDLESS_STEP_COUNT,
     list_events,
+    run_command,
     run_json_command,
     start_coordinator,
     start_machine,
@@ -109,3 +110,18 @@ def test_a_stop_returns_while_the_validation_hangs(job, mount, tmp_path):
         wait_for_status(url, lambda status: status.saved_step)
         status = run_json_command("stop", url, "--timeout", 120)
     assert status["state"] == "stopped" and "has not answered" in status["validation_error"]
+
+
+def test_a_resumed_run_restarts_while_its_backup_hangs(job, mount, tmp_path):
+    backup, run = mount / "backup", tmp_path / "run"
+    options = "--run-dir", tmp_path / "lost", "--threads", 1, "--until-step", 2
+    run_command("train", job, *options, "--backup", backup)
+    with ExitStack() as stack:
+        options = "--resume", "--exit-when-done"
+        coordinator, url = start_coordinator(stack, backup, run, *options, "--until-step", 4)
+        for name in "ab":
+            start_machine(stack, url, tmp_path / name)
+        assert coordinator.wait(COMMAND_TIMEOUT_S) == 0
+        mount.with_suffix(".fault").write_text("hang")
+        options += "--listen", url.removeprefix("http://")
+        assert start_coordinator(stack, backup, run, *options)[0].wait(COMMAND_TIMEOUT_S) == 0

@@ -9,6 +9,7 @@ import pytest
 
 from exactring import api
 from exactring.errors import InputError
+from exactring.storage.backups.store import BackupStore
 from tests.support.cluster.job_endings import (
     STEP_COUNT,
     build_ended_job,
@@ -79,9 +80,14 @@ def test_a_log_that_has_lost_its_last_results_names_no_best_step(ended):
         api.load_model(ended.run, step="best")
 
 
-def test_an_earlier_event_log_that_arrives_late_takes_no_result_from_the_backup(ended):
+def test_an_earlier_event_log_that_arrives_late_replaces_no_later_one(ended):
+    store = BackupStore(ended.backup)
+    expected = store.read_events()
+    store.write_events(expected.splitlines(keepends=True)[0])
+    assert store.read_events() == expected
+    store.write_events((ended.run / "coordinator/events.jsonl").read_bytes())
     [path] = (ended.backup / "events").glob("[0-9]*")
-    path.write_bytes(path.read_bytes().splitlines(keepends=True)[0])
+    path.unlink()
     assert run_json_command("status", ended.backup)["best_step"] == ended.best_step
 
 

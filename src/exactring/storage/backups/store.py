@@ -233,11 +233,15 @@ class BackupStore:
 
     def read_events(self) -> bytes:
         """A log whose first line was damaged is stored under two names, so lines may repeat."""
-        logs = []
-        for path in list_files(self.directory / _EVENTS_NAME).values():
-            if (log := _read_unless_unreadable(path, _MAX_EVENT_LOG_BYTES)) is not None:
-                logs.append(log if log.endswith(b"\n") or not log else log + b"\n")
-        return b"".join(dict.fromkeys(line for log in logs for line in log.splitlines(True)))
+        directory = self.directory / _EVENTS_NAME
+        while True:
+            files = list_files(directory)
+            logs = [_read_unless_unreadable(path, _MAX_EVENT_LOG_BYTES) for path in files.values()]
+            # A leader that writes meanwhile deletes the earlier version of its log.
+            if b"" not in logs or list_files(directory).keys() == files.keys():
+                break
+        contents = (log if log.endswith(b"\n") else log + b"\n" for log in logs if log)
+        return b"".join(dict.fromkeys(line for log in contents for line in log.splitlines(True)))
 
     def check_job_values(self, stored: BackupManifest, lineage: bytes) -> None:
         """Raise InputError if lineage lacks a value that the job file of stored excludes."""
@@ -314,18 +318,21 @@ class BackupStore:
         return next(itertools.filterfalse(self.has_blob, hashes), None)
 
     def write_events(self, events: bytes) -> None:
-        """Store one coordinator's event log, under the time of its first well-formed event."""
-        for line in events.splitlines():
-            with suppress(*DECODE_ERRORS):
-                name = f"{msgspec.json.decode(line, type=_TimedEvent).time:018.6f}.jsonl"
-                return write_file(self.directory / _EVENTS_NAME / name, events)
-        return None
+        """Store one coordinator's event log, under the time of its first well-formed event.
+
+        The name also has its size, so a delayed write replaces no later version.
+        """
+        if (start_time := _find_start_time(events)) is None:
+            return
+        directory, prefix = self.directory / _EVENTS_NAME, f"{start_time:018.6f}"
+        write_file(directory / (name := f"{prefix}-{len(events):012d}.jsonl"), events)
+        with suppress(OSError, ExactringError):  # the backup is only larger than it need be
+            for other_name, path in list_files(directory, f"{prefix}-{'[0-9]' * 12}.jsonl").items():
+                if other_name < name:
+                    path.unlink(missing_ok=True)
 
     def write_results(self, result_lines: Collection[bytes]) -> bool:
-        """Store the validation results that differ, and return whether there were any.
-
-        Each file is named by its content, so a delayed write of an event log takes none back.
-        """
+        """Store the validation results that differ, and return whether there were any."""
         is_written = False
         for line in result_lines:
             name = f"result-{hashlib.sha256(line).hexdigest()}.jsonl"
@@ -636,6 +643,13 @@ def _read_unless_unreadable(path: Path, max_byte_count: int = MAX_DOCUMENT_BYTES
             raise
         _logger.warning("cannot read %s: %s", path, error)
         return None
+
+
+def _find_start_time(events: bytes) -> float | None:
+    for line in events.splitlines():
+        with suppress(*DECODE_ERRORS):
+            return msgspec.json.decode(line, type=_TimedEvent).time
+    return None
 
 
 def _describe_missing_value(column: str) -> str:
