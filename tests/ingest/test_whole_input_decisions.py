@@ -1,10 +1,15 @@
 """Neither the first rows, nor an exclusion, nor the split into files decides how a cell is read."""
 
+import re
+
 import pytest
 
 from exactring import api
 from exactring.errors import InputError
 from exactring.ingest.options import Dialect
+from exactring.ingest.sources.csv.records import has_word
+from exactring.ingest.sources.csv.summary_rows import is_caption
+from exactring.ingest.values import unicode_forms
 from tests.support.exclusions import exclude_range, exclude_values, list_excluded, write_job_file
 from tests.support.ingest.weekly_keys import build_key_table, prepare_week
 from tests.support.tables import assert_batches_equal, format_csv
@@ -183,3 +188,10 @@ def test_later_dataset_may_declare_a_missing_value_of_its_only_label(preparer):
     filters = [exclude_values("default", "")]
     result = preparer.prepare_text(f"{text}30,open\n", excluded_filters=filters, **options)
     assert list_excluded(result) == [3]
+
+
+def test_notes_and_captions_ignore_the_letters_of_a_later_unicode_version(monkeypatch):
+    """Greek stands for a script that this Python knows and Unicode 14 lacks."""
+    assert has_word("λμ") and not is_caption("Totalλ")
+    monkeypatch.setattr(unicode_forms, "_compile_assigned_run", lambda: re.compile("[\0-\xff]+"))
+    assert not has_word("λμ") and is_caption("Totalλ")

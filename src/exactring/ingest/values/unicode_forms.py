@@ -13,6 +13,24 @@ from pathlib import Path
 _MAX_CASED_CODE_POINT = 0x1E943
 
 
+class PortablePattern:
+    """A regular expression whose \\w, \\d and \\b take no character that Unicode 14 lacks."""
+
+    def __init__(self, pattern: str, flags: int = 0) -> None:
+        self.pattern, self.flags, self._compiled = pattern, flags, re.compile(pattern, flags)
+
+    def fullmatch(self, text: str) -> bool:
+        return bool(self._compiled.fullmatch(replace_unassigned(text)))
+
+    def search(self, text: str) -> bool:
+        return bool(self._compiled.search(replace_unassigned(text)))
+
+
+def replace_unassigned(text: str) -> str:
+    """Return text with U+FFFD for each character that Unicode 14 lacks."""
+    return text if is_assigned(text) else "".join(x if is_assigned(x) else "\ufffd" for x in text)
+
+
 def normalize_text(text: str) -> str:
     """Return the normal form C."""
     return _convert_assigned(text, functools.partial(unicodedata.normalize, "NFC"))

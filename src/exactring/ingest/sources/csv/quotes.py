@@ -10,14 +10,15 @@ from exactring.ingest.sources.csv.blocks import Block
 from exactring.ingest.sources.csv.header import Header
 from exactring.ingest.sources.request import ReadRequest
 from exactring.ingest.values.text import DEFAULT_MISSING_VALUES
+from exactring.ingest.values.unicode_forms import PortablePattern
 from exactring.job.arrays import Bytes, Int64Array
 from exactring.kernels.jit import compile_kernel
 
 _QUOTE, _BACKSLASH, _LINE_FEED, _CARRIAGE_RETURN, _SPACE = b'"\\\n\r '
 _ESCAPED, _UNCLOSED, _MULTI_LINE, _JOINS_CELLS = range(4)
 _MAX_LINE_BYTES = 1 << 16
-_NUMBER = re.compile(r"[-+$]?\d[\d.,]*")
-_WORDS = re.compile(r"(?:\d\w* )?[^\W\d]{2,}\.?(?:[- ].*)?")  # Austin, Apt 4 or 12 Main St
+_NUMBER = PortablePattern(r"[-+$]?\d[\d.,]*")
+_WORDS = PortablePattern(r"(?:\d\w* )?[^\W\d]{2,}\.?(?:[- ].*)?")  # Austin, Apt 4 or 12 Main St
 _NUMERIC_WORDS = "true", "false", "inf", "infinity", *DEFAULT_MISSING_VALUES
 
 

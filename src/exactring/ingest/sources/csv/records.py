@@ -9,24 +9,27 @@ from exactring.errors import InputError
 from exactring.ingest.options import Dialect
 from exactring.ingest.sources.csv.blocks import Block, list_record_spans
 from exactring.ingest.sources.csv.header import iterate_records
+from exactring.ingest.values.unicode_forms import PortablePattern, replace_unassigned
 
 _SPACE = ord(" ")
 _MAX_NOTE_COUNT = 200
 _MAX_PREFIX_BYTES = 256
-_KEYWORD = re.compile(
+_KEYWORD = PortablePattern(
     r"(end of \w+|eof|trailer|trl|confidential|notes?|sources?|disclaimer|copyright|generated"
     r"|exported|printed|(record|row) count)\b.*",
     re.IGNORECASE | re.DOTALL,
 )
-_NOTE_PATTERN = re.compile(
+_NOTE_PATTERN = PortablePattern(
     r"\S+( +\S+){3,}|.*\d (rows?|records?|lines?)\b.*|\w[\w ]*: .+|[#*(\[©].+|[-=_*`~]{3,}|\x1a"
     f"|{_KEYWORD.pattern}",
     _KEYWORD.flags,
 )
+_WORD = PortablePattern(r"[^\W\d_]{2}|^[^\W\d_]$")
+_IDENTIFIER = PortablePattern(r"\S*\d\S*")  # such as #1234
 
 
 def has_word(text: str) -> bool:
-    return bool(re.search(r"[^\W\d_]{2}|^[^\W\d_]$", text))
+    return _WORD.search(text)
 
 
 class BlockRecords:
@@ -110,7 +113,7 @@ class BlockRecords:
         is_detached = False
         for row, fields, text, is_padded in reversed(tail):
             is_detached |= not any(fields) or self._follows_blank_line(row)
-            is_identifier = bool(re.fullmatch(r"\S*\d\S*", text or ""))  # such as #1234
+            is_identifier = _IDENTIFIER.fullmatch(text or "")
             if text and not is_identifier and _NOTE_PATTERN.fullmatch(text):
                 # In a narrow table, one cell beside empty ones is a plausible record.
                 if not is_padded or is_detached or self._field_count > 2:
@@ -147,7 +150,7 @@ class BlockRecords:
         line = self.block.content[start:stop].tobytes().decode(errors="replace")
         line = line.rstrip(f"\r\n {self._separator}")
         # As in "Printed on May 5, 2024" and "Total funded: $1,250,000".
-        prose = re.sub(r"(?<=[:=] )\D?\d{1,3}(,\d{3})+\b|[,;] ", "", line)
+        prose = re.sub(r"(?<=[:=] )\D?\d{1,3}(,\d{3})+\b|[,;] ", "", replace_unassigned(line))
         has_only_words = all(has_word(cell) for cell in fields if cell)
         follows_blank_line = self._follows_blank_line(row)
         is_record = len(fields) == self._field_count and not (has_only_words and follows_blank_line)

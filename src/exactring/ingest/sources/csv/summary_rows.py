@@ -18,6 +18,7 @@ from exactring.ingest.sources.arrow_types import has_text_type
 from exactring.ingest.sources.chunk import CsvRows, Mask
 from exactring.ingest.sources.csv.records import has_word
 from exactring.ingest.sources.lines import get_text_buffers
+from exactring.ingest.values.unicode_forms import PortablePattern, replace_unassigned
 from exactring.job.arrays import Bytes, Int64Array
 from exactring.kernels.jit import compile_kernel, inline_kernel
 
@@ -31,9 +32,11 @@ _OTHER_WORDS = (
     r"average|avg\.?|mean|median|min(imum)?|max(imum)?|count|overall|mittelwert|durchschnitt"
     r"|moyenne|promedio|m[eé]dia|gemiddelde|平均|trailer|end of \w+"
 )
-_CAPTION = re.compile(rf"(.{{1,40}} )?({_TOTAL_WORDS}|{_OTHER_WORDS})\b.{{0,40}}", re.IGNORECASE)
-_BARE_TOTAL = re.compile(rf"({_TOTAL_WORDS}):?", re.IGNORECASE)
-_NEVER_A_CATEGORY = re.compile(r"(.{1,40} )?(sub|grand)[- ]?totals?\b.{0,40}", re.IGNORECASE)
+_CAPTION = PortablePattern(
+    rf"(.{{1,40}} )?({_TOTAL_WORDS}|{_OTHER_WORDS})\b.{{0,40}}", re.IGNORECASE
+)
+_BARE_TOTAL = PortablePattern(rf"({_TOTAL_WORDS}):?", re.IGNORECASE)
+_NEVER_A_CATEGORY = PortablePattern(r"(.{1,40} )?(sub|grand)[- ]?totals?\b.{0,40}", re.IGNORECASE)
 _PROBE_COUNT = 4
 _LAST_ROW_COUNT = 4
 _NEIGHBOUR_COUNT = 12
@@ -154,7 +157,7 @@ def _find_candidate(
 
 
 def is_caption(text: str) -> bool:
-    return bool(_CAPTION.fullmatch(text))
+    return _CAPTION.fullmatch(text)
 
 
 def read_amounts(table: pa.Table) -> Float64Array:
@@ -310,7 +313,7 @@ class SummaryFinder:
         if text.word in self._captions and matches.any():
             is_summary = True
         elif text.word and any(text.word in item for item in neighbours[: row - indices.start]):
-            is_summary = bool(_NEVER_A_CATEGORY.fullmatch(text.word))  # else records have that word
+            is_summary = _NEVER_A_CATEGORY.fullmatch(text.word)  # else records have that word
         elif text.is_caption:
             columns = filter(has_text_type, table.columns)
             count = sum(pc.sum(pc.equal(cells, text.word)).as_py() or 0 for cells in columns)
@@ -365,7 +368,9 @@ class SummaryFinder:
             is_strong |= (matches == _IS_PRECISE_MEAN) & (is_last or follows_summary)
         strong_count = _count_distinct(values, is_strong)
         # Only a word without digits can be a caption, and not an identifier.
-        has_caption = text.word and text.is_unique and not re.search(r"\d", text.word)
+        has_caption = (
+            text.word and text.is_unique and not re.search(r"\d", replace_unassigned(text.word))
+        )
         if text.word_count > 1 + strong_count // 2 or not (has_caption or text.gap_count > 0):
             return False
         is_long = self._has_many_summands(matches)
