@@ -39,6 +39,9 @@ A first start could likewise train a new run while the backup is unknown. If the
 - Two leaders without a common voter choose equal epochs, so a store with a withheld record looked current beside another leader's record of the same order.
 - A skipped voter that returned from another withheld branch counted as proof, although that branch might have found its own proof since. Its record's voters are now needed too.
 
+The independent test of the fix found a fourth. The model publishes in one transition, so it has no record that reaches the backup and is then given up. Such a record made the next term retire the voters that it had just failed to prove absent.
+A leader now reads before it writes, and a record that only the backup has retires nobody.
+
 The simulator's random histories found that `--retire-after` restarted in every term on etcd, once the new machines had stored a proposal, and whenever the list of missing voters changed.
 
 ## What each wait costs
@@ -66,6 +69,8 @@ Each pair gives the leader the same bytes, and its first history requires an ans
 | A snapshot of the store and of a disk; a new run | See [choosing-the-head.md](choosing-the-head.md#two-cases-that-no-rule-can-decide) | |
 | An operator's `retire` | The coordinator and its voters crash at step 20. It restarts in its directory, and the operator retires them. | In between, a coordinator with another directory has led them to step 60. |
 | The last step | All machines are lost at step 20, and the unattended job must finish. | They had gone on to step 60 under another coordinator, which answers 60 after the first has finished. |
+
+A coordinator that leads without the run's `--backup`, or under SQLite while etcd is down, leaves no trace there either. It could see that in the voters' record and wait, but then the loss of a backup's store, or of etcd, would end the run.
 
 Withholding would make even these safe, by never answering. In the first two, that is every restart without a store or without one voter, so no job would show a step again. In the operator's case it is every `retire` of a majority with the default store.
 Workers could also ask all their coordinators' URLs before they join a new run. That would cover a second coordinator with an empty store while the first is up, and was not built.

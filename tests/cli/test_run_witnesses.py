@@ -108,3 +108,14 @@ def test_overdue_voter_keeps_the_history_of_another_run(tmp_path, weeks):
         weeks.start_machines(names="abc")
         wait_for_status(weeks.url, lambda status: status.worker_count == 5)
     assert not list(tmp_path.glob("?/history.retired-*"))
+
+
+def test_waiting_coordinator_begins_no_run_beside_a_later_bundle(tmp_path, weeks):
+    job, bundle = write_job_file(tmp_path / "job.toml"), tmp_path / "bundle"
+    with weeks.start_week(job, "waiting", "--output", bundle) as coordinator:
+        wait_for_status(weeks.url, lambda status: "needs 2 machines" in (status.reason or ""))
+        run_command("train", job, "--run-dir", tmp_path / "other")
+        run_command("export", tmp_path / "other", "--output", bundle)
+        weeks.start_machines()
+        assert coordinator.wait(TIMEOUT_S) == 1
+    assert not list_events(tmp_path / "waiting", "leader_elected")

@@ -10,8 +10,9 @@ import pytest
 from exactring.cluster.coordinator.command_log import CommandLog
 from exactring.cluster.coordinator.storage import CoordinatorStorage
 from exactring.cluster.settings import CoordinatorSettings, RunSettings
-from exactring.cluster.store.election import COMMANDS_KEY, ControlStore
+from exactring.cluster.store.election import COMMANDS_KEY, RECORD_KEY, ControlStore
 from exactring.cluster.store.sqlite import SqliteBackend
+from exactring.storage.checksummed_json import encode_value
 from exactring.storage.directories.history import HistoryStore
 from exactring.storage.directories.run_directory import STORE_FILE
 from exactring.system.locks import DirectoryLock
@@ -95,3 +96,10 @@ def test_restored_shared_sqlite_store_counts_as_old(tmp_path):
     assert not asyncio.run(run_term(tmp_path, store_url=url))
     (tmp_path / STORE_FILE).write_bytes(content)
     assert asyncio.run(run_term(tmp_path, store_url=url))
+
+
+def test_store_of_a_release_without_markers_counts_as_current(tmp_path):
+    publish_record(tmp_path / "voter", 1, "ab")
+    value = encode_value(HistoryStore(tmp_path / "voter").read_published_record())
+    assert SqliteBackend(tmp_path / STORE_FILE).write_if(RECORD_KEY, None, {RECORD_KEY: value})
+    assert not asyncio.run(run_term(tmp_path, store_url=f"sqlite://{tmp_path / STORE_FILE}"))

@@ -52,11 +52,12 @@ def test_many_long_random_histories_keep_the_invariants():
     run_random_walks(range(20, 400))
 
 
-def adopt_without_readers(run, *_):
+def adopt_without_readers(run, evidence):
     """The write quorums remain."""
     if run.is_adopted:
         return run
-    return replace(run, order=(0, 0), members=(), predecessors=(run.members,))
+    predecessors = head.resolve_members([run.members], run, evidence)
+    return replace(run, order=(0, 0), members=(), predecessors=predecessors)
 
 
 @pytest.mark.slow

@@ -4,6 +4,8 @@ import pytest
 
 from exactring.cluster.consensus import quorum
 from exactring.cluster.control.commit import reads
+from exactring.cluster.control.events import LeaseChecked
+from tests.simulation.coordinator import Coordinator
 from tests.simulation.faults import run_history
 from tests.simulation.world import Scenario, World
 
@@ -26,6 +28,8 @@ def test_many_histories_keep_the_promises(first_seed):
 @pytest.mark.slow
 def test_simulator_catches_unconfirmed_reads(monkeypatch):
     monkeypatch.setattr(reads, "is_confirmation_quorum", lambda *_: True)
+    # The lease alone would confirm the reads of a shared store.
+    monkeypatch.setattr(Coordinator, "_check_lease", lambda self, _: self.handle(LeaseChecked()))
     assert any("went back" in describe_violation(seed) for seed in range(1000))
 
 

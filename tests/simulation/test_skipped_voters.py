@@ -3,8 +3,12 @@
 World checks that no read returns an older step than an earlier one.
 """
 
-import pytest
+import dataclasses
 
+import pytest
+from msgspec.structs import replace
+
+from exactring.job.spec import Exclusion
 from tests.simulation.coordinator import Store
 from tests.simulation.scaling import count_events, kill_machines
 from tests.simulation.world import run_for
@@ -32,7 +36,12 @@ LONG_STEP_COUNT = 1500
 def create_trained_world(machine_count=3, **fields):
     """Return the world and its voters at step 20."""
     world = create_small_world(machine_count, LONG_STEP_COUNT, **fields)
+    for host in world.separate_stores:  # it would get some of the machines
+        world.coordinators[host].kill()
     run_until_step(world, 20)
+    for host in world.separate_stores:
+        world.start_coordinator(host)
+        run_for(world, 1)
     if world.backup:
         back_up_head(world)
     return world, list_voters(world)
@@ -114,6 +123,64 @@ def test_paused_leader_counts_no_new_disk_as_a_voter(retire_after_s):
     world.clock.run_until(world.clock.now_s + 60, lambda: world.published.record.unconfirmed)
     assert world.published.record.unconfirmed
     run_for(world, 3)
+
+
+@pytest.mark.parametrize("has_written", [False, True])
+def test_retirement_that_was_given_up_does_not_count_in_the_next_term(has_written):
+    fields = {"has_separate_stores": True, "has_backup": True, "retire_after_s": RETIRE_AFTER_S}
+    world, names = create_trained_world(**fields)
+    first = next(item for item in world.coordinators.values() if item.leader.published)
+    [second] = (item for item in world.coordinators.values() if item is not first)
+    first._evidence.add_backup_records(world.backup.records, first._evidence.request_count)
+    first.is_paused = True
+    wait_for_read(world, 400)
+    world.backup.is_down = True
+    first.resume()
+    world.cut_links |= {(name, first.host) for name in names}
+    world.cut_links |= {(world.add_machine(), second.host) for _ in range(2)}
+    run_for(world, 15)
+    assert "--backup" in first.leader.get_status(False).reason
+    if has_written:  # its first read was just before the other leader's write
+        world.backup.records.append(next(r for r in world.proposals[::-1] if r.retired_disk_ids))
+    world.backup.is_down = False
+    run_for(world, 15)
+    assert world.mirrors[first.host].record.unconfirmed
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="that term left no record there")
+def test_step_does_not_move_back_after_a_term_without_the_backup():
+    world, names = create_trained_world(retire_after_s=RETIRE_AFTER_S, has_backup=True)
+    backup, world.backup = world.backup, None
+    store = run_under_another_store(world, 300)
+    world.backup = backup
+    replace_machines(world, names, keeps_names=False)
+    restore_store(world, store)
+    run_for(world, 20)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="that term left no record there")
+def test_step_does_not_move_back_when_a_shared_store_is_used_again():
+    world, names = create_trained_world(retire_after_s=RETIRE_AFTER_S, is_exclusive=False)
+    for host in list(world.coordinators)[1:]:
+        world.coordinators[host].kill()
+    store = run_under_another_store(world, 300)
+    replace_machines(world, names, keeps_names=False)
+    restore_store(world, store)
+    run_for(world, 20)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the skipped voters know it")
+def test_leader_without_proof_publishes_no_revision_that_another_has_replaced():
+    world, names = create_trained_world(retire_after_s=RETIRE_AFTER_S)
+    store, run, ledger = run_under_another_store(world, 40), world.run, world.ledger
+    job = replace(run.job, exclusions=(Exclusion(start=0, stop=9, from_step=80),))
+    world.run, world.ledger = dataclasses.replace(run, job=job), world.get_ledger(job)
+    restart_coordinator(world)
+    wait_for_read(world, 100)
+    replace_machines(world, names, keeps_names=False)
+    world.run, world.ledger = run, ledger
+    restore_store(world, store)
+    world.clock.run_until(world.clock.now_s + 300, lambda: world.final_status)
 
 
 def skip_two_voters(world, names):

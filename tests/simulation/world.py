@@ -97,7 +97,7 @@ class World:
         self._written_disks = defaultdict(set)  # by (step, chunk)
         self._written_zones = defaultdict(set)  # likewise
         self._one_zone_steps = set()  # saved by a generation with only one zone
-        self._highest_read_step = -1
+        self._highest_read_step, self._last_shown = -1, None
         for index in range(1 + len(self.separate_stores) if self.is_exclusive else 3):
             self.start_coordinator(f"coordinator-{index}")
         for _ in range(max(scenario.min_machine_count, random.choice([2, 3, 3, 4, 5, 6]))):
@@ -234,8 +234,10 @@ class World:
         interval = self.scenario.archive_interval
         for archive_step in range(interval, step + 1, interval):
             assert archive_step in archive_steps or archive_step < self.scenario.origin_step
-        if self.published and not (history.record.unconfirmed or self.published.record.unconfirmed):
-            earlier = self.published.record
+        if self.published is None or not self.published.record.unconfirmed:
+            self._last_shown = self.published
+        if self._last_shown and not history.record.unconfirmed:  # no reader sees a withheld record
+            earlier = self._last_shown.record
             assert history.record.head_step >= earlier.head_step, f"the head went back to {step}"
             assert step >= earlier.step or self._are_all_lost(earlier.members, history.record), (
                 f"the ledger went back to {step}"

@@ -129,7 +129,10 @@ def choose_head(evidence: Evidence) -> Decision:
         published=published,
         has_stored_record=has_stored_record,
         source="deletion" if is_deleted else source,
-        retired_disk_ids=frozenset(key for record in forks for key in record.retired_disk_ids),
+        # A record in the backup may be only a request, which its own leader has then given up.
+        retired_disk_ids=frozenset(
+            key for r in forks if r in _list_publications(evidence) for key in r.retired_disk_ids
+        ),
         unconfirmed=skipped_voters.follow_later_records(
             newest, (*confirmed, *unpublished), confirmed
         ),
@@ -187,12 +190,14 @@ def _check_voters(decision: Decision, newest: CommitRecord, evidence: Evidence) 
     )
     if names := tuple(sorted({member.name for member in retiring})):
         return dataclasses.replace(decision, wait_reason="unreliable_disks", missing_machines=names)
+    unconfirmed = () if is_final else (*decision.unconfirmed, *added)
+    unheard = {member.disk_id for group in unconfirmed for member in group.members}
     return dataclasses.replace(
         decision,
         needs_new_run_id=needs_new_run_id,
         skipped_disk_ids=skipped,
-        retired_disk_ids=decision.retired_disk_ids.union(() if added else overdue),
-        unconfirmed=() if is_final else (*decision.unconfirmed, *added),
+        retired_disk_ids=decision.retired_disk_ids.union(() if added else overdue) - unheard,
+        unconfirmed=unconfirmed,
         needs_voter_record=needs_witness,
     )
 

@@ -39,11 +39,13 @@ class RunEvidence:
         self,
         has_backup: bool = False,
         resumes_backup: bool = False,
-        is_output_unknown: bool = False,
+        has_output: bool = False,
     ) -> None:
         self.has_backup = has_backup
         self.resumes_backup = resumes_backup  # the run's origin is that same backup
-        self.is_output_unknown = is_output_unknown  # it may have the bundle of the finished job
+        self._has_output = has_output
+        self.is_output_unknown = has_output  # it may have the bundle of the finished job
+        self.is_awaited = False  # the leader has no head only because a witness is unknown
         self.reported_run_ids: dict[str, str | None] = {}  # of this job, by machine name
         self.unreadable_runs: dict[str, tuple[str, ...]] = {}  # directory names, by machine name
         self.listed_runs: list[RetainedRun] = []  # of this job, from the records of other runs
@@ -67,6 +69,10 @@ class RunEvidence:
         """A bit flip in a record must not outlast a term."""
         for records in (self._publications, self._proposals, self._backup):
             records.repair_records()
+        self.request_reads()
+
+    def request_reads(self) -> None:
+        self.is_output_unknown, self.is_awaited = self._has_output, False
         self.request_backup_read()
 
     def request_backup_read(self, voter_record: CommitRecord | None = None) -> None:

@@ -14,7 +14,12 @@ from exactring.cluster.coordinator.storage import CoordinatorStorage
 from exactring.cluster.settings import CoordinatorSettings
 from exactring.cluster.store.store_url import find_sqlite_path
 from exactring.storage.commit_record import CommitRecord, MachineId, Membership, RestoreMarker
-from exactring.storage.directories.restore_markers import create_marker, delete_markers, is_restored
+from exactring.storage.directories.restore_markers import (
+    create_marker,
+    delete_markers,
+    is_restored,
+    list_markers,
+)
 from exactring.storage.directories.run_directory import STORE_FILE
 from exactring.system.files import create_directory
 
@@ -106,9 +111,10 @@ class CommandLog:
             await self._renew_marker(term_id)
 
     async def _is_restored(self, marker: RestoreMarker | None) -> bool:
-        """A record without a marker may be from a copy whose marker was lost with its commands."""
+        """Only the store of an earlier release has a record, and no marker file beside it."""
         if marker is None:
-            return await self._storage.read_stored_record() is not None
+            has_record = await self._storage.read_stored_record() is not None
+            return has_record and bool(await asyncio.to_thread(list_markers, self._directory))
         return await asyncio.to_thread(is_restored, self._directory, marker)
 
     async def _read_earlier_stops(self, commands: Commands, end_unix_s: float) -> None:

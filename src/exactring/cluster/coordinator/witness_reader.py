@@ -3,7 +3,6 @@
 import asyncio
 import time
 from collections.abc import Callable
-from contextlib import suppress
 from functools import partial
 from pathlib import Path
 from typing import TypeVar
@@ -20,6 +19,7 @@ from exactring.storage.backups.store import BackupStore
 from exactring.storage.backups.voter_records import VoterRecords
 from exactring.storage.commit_record import CommitRecord, History
 from exactring.system.background import start_daemon_call
+from exactring.system.files import find_file
 
 FIRST_READ_TIMEOUT_S = 2.0  # half of the lease; the term then starts, and the read goes on
 READ_TIMEOUT_S = 120.0  # a network file system can block a call indefinitely
@@ -40,7 +40,7 @@ class WitnessReader:
             has_backup=self._backup_path is not None,
             resumes_backup=run.resumed_backup is not None
             and run.resumed_backup == self._backup_path,
-            is_output_unknown=self._output_path is not None,
+            has_output=self._output_path is not None,
         )
 
     async def start_term(self) -> RunEvidence:
@@ -57,13 +57,18 @@ class WitnessReader:
         await asyncio.gather(*calls)
 
     async def _check_output(self, directory: Path) -> None:
-        """A bundle stays unknown, because the coordinator exits when it finds one."""
-        while True:
-            with suppress(OSError, ExactringError):
-                has_bundle = await _call_in_thread((directory / CHECKSUMS_NAME).is_file)
-                self.evidence.is_output_unknown = has_bundle
-                return
-            await asyncio.sleep(RETRY_INTERVAL_S)
+        """A bundle stays unknown. A leader that waits for it exits, so the next start checks it."""
+        evidence, has_bundle = self.evidence, False
+        while not (has_bundle and evidence.is_awaited):
+            await asyncio.sleep(TICK_INTERVAL_S)
+            if evidence.is_output_unknown and not has_bundle:
+                try:
+                    has_bundle = await _call_in_thread(partial(_has_bundle, directory))
+                except (OSError, ExactringError):
+                    await asyncio.sleep(RETRY_INTERVAL_S)
+                else:
+                    evidence.is_output_unknown = has_bundle
+        raise ExactringError(f"--output {directory} now has a bundle; repeat the command")
 
     async def _serve_records(self, path: Path, get_leader: Callable[[], Leader | None]) -> None:
         """Also read every failure timeout while the leader lacks voters."""
@@ -116,6 +121,10 @@ class WitnessReader:
                 voter_records.write_record(voter_record)
         records = *(item.record for item in store.read_manifests()), *voter_records.read_records()
         return [record for record in records if record.settings_hash == self._settings_hash]
+
+
+def _has_bundle(directory: Path) -> bool:
+    return find_file(directory / CHECKSUMS_NAME) is not None
 
 
 def _read_history(path: Path) -> History | None:

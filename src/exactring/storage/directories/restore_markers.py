@@ -21,8 +21,12 @@ def create_marker(directory: Path) -> RestoreMarker:
     return RestoreMarker(path.name, path.stat().st_ctime_ns)
 
 
+def list_markers(directory: Path) -> list[Path]:
+    return list_directory(directory, _NAME_FORMAT.format("[0-9a-f]" * _DIGIT_COUNT))
+
+
 def delete_markers(directory: Path, kept: RestoreMarker | None) -> None:
-    for path in list_directory(directory, _NAME_FORMAT.format("[0-9a-f]" * _DIGIT_COUNT)):
+    for path in list_markers(directory):
         if kept is None or path.name != kept.name:
             path.unlink(missing_ok=True)
     sync_directory(directory)

@@ -20,7 +20,7 @@ class BackupFence:
         self._own_memberships: set[Membership] = set()
         last = max(self._known_records, key=lambda record: record.order, default=None)
         self._recorded_members = last.members if last else None
-        self._is_required = False
+        self._is_required = self._is_write_requested = False
         self._requested_order: tuple[int, int] | None = None
         self._requested_at_s = math.inf
 
@@ -39,8 +39,13 @@ class BackupFence:
             if self._requested_order != record.order:
                 self._requested_order = record.order
                 self._requested_at_s = min(self._requested_at_s, self._context.now_s)
+                self._is_write_requested = False
+                self._evidence.request_backup_read()
+            if self._evidence.is_backup_unknown or self.resign_if_replaced():
+                return False
+            if not self._is_write_requested:  # so a replaced leader rarely leaves a record there
+                self._is_write_requested = True
                 self._evidence.request_backup_read(record)
-            if self._evidence.is_backup_unknown:
                 return False
             self._is_required, self._recorded_members = False, record.members
         self._requested_at_s = math.inf

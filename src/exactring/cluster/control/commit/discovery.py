@@ -59,7 +59,7 @@ class Discovery:
         self._unreadable_runs = term.evidence.unreadable_runs
         self.overdue_disk_ids: set[str] = set()  # by --retire-after
         self._recorded_epoch = term.stored_epoch
-        self._is_recording_epoch = False
+        self._is_recording_epoch = self._has_requested_reads = False
         self.accepts_unknown_saves = False  # set by `retire`
         self._settings_hash = context.run.hash_settings()
         known = self._own_records or term.evidence.list_publications()
@@ -281,6 +281,12 @@ class Discovery:
     def _find_quorum(self, machines: list[Machine]) -> tuple[Membership, ...] | None:
         """Update newest; return its live memberships if machines are a read quorum of each."""
         self.decision = decision = choose_head(self._collect_evidence(machines))
+        is_ready = decision.wait_reason is None and len(machines) >= 2
+        if is_ready and not (decision.has_stored_record or self._has_requested_reads):
+            self._has_requested_reads = True  # the machines may have come long after the last ones
+            self._evidence.request_reads()
+            self.decision = decision = choose_head(self._collect_evidence(machines))
+        self._evidence.is_awaited = decision.wait_reason == "unread_witness"
         if (record := self._context.term.stored_record) and not decision.has_stored_record:
             self._evidence.outdated_order = record.order
         if decision.newest and self.run_id not in (None, decision.newest.run_id):
