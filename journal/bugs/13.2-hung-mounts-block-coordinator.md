@@ -9,6 +9,8 @@
 **Fix.** These options, and `JOB`, which may be a backup, are parsed without a system call, and resolved once with a timeout. Every call on them runs in a thread or a child, beside a `stat` that must answer within 15 s. A timeout for the whole call would fail a large export.
 A cached `stat` can hide a hung read, so a child that uses neither processor time nor I/O for 300 s (export) or 120 s (validation) is ended too. `is_transient_error` decides what is an outage.
 
-**Tests.** `test_hung_paths.py`.
+The independent test of this fix found that a full disk at `--output` had become an outage, and that the check was not repeated after one. A full or read-only disk is refused again, and the whole check runs once `--output` answers.
+
+**Tests.** `test_hung_paths.py`, `test_an_output_on_a_full_or_read_only_disk_is_refused`.
 
 **Cost.** A hung mount delays the start by up to 16 s for each option.

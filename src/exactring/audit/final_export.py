@@ -1,5 +1,7 @@
 """The bundle of `coordinator --output`: its check before training, and the exporting process."""
 
+import dataclasses
+import errno
 import logging
 import sys
 import tempfile
@@ -15,7 +17,7 @@ from exactring.audit.verify import check_bundle
 from exactring.cluster.coordinator.backup_check import (
     ExpectedBackup,
     find_backup_problem,
-    find_manifest,
+    find_manifests,
 )
 from exactring.cluster.coordinator.backups import get_backup_path
 from exactring.cluster.coordinator.bundle_export import read_bundle_versions
@@ -46,10 +48,10 @@ class FinalBundle(NamedTuple):
     status: Status
 
 
-def check_output(settings: CoordinatorSettings, validates: bool) -> FinalBundle | None:
-    """Return the job's complete bundle; None if --output can take it, or does not answer."""
-    output = settings.output
-    assert output is not None
+def check_output(
+    settings: CoordinatorSettings, output: BundleOutput, validates: bool
+) -> tuple[BundleOutput, FinalBundle | None]:
+    """Return output with what the check has found, and the job's complete bundle if it has that."""
     directory, backup_path = output.directory, get_backup_path(settings.run)
     for name, path in (
         ("--run-dir", resolve_path(settings.run_directory)),
@@ -57,24 +59,21 @@ def check_output(settings: CoordinatorSettings, validates: bool) -> FinalBundle 
     ):
         if path and path.is_relative_to(directory):
             raise InputError(f"{name} {path} is, or is inside, --output {directory}")
+    check_directory = partial(_find_bundle_or_check_directory, directory)
     try:
-        bundle = call_with_probes([directory], partial(_find_bundle_or_check_directory, directory))
-    except RequestRefusedError as error:
-        # Expired credentials have various error codes, and may be renewed before the next start.
-        if isinstance(error, AccessDeniedError) or "NoSuchBucket" in str(error):
-            raise InputError(f"cannot use --output {directory}: {error}") from None
+        bundle = call_with_probes([directory], check_directory)
+    except RequestRefusedError:
         raise
-    except MismatchError as error:
-        raise _build_damage_error(directory, error) from error
     except (ExactringError, OSError) as error:
         if not is_transient_error(error):
             raise
         _logger.warning("--output %s is checked once it answers: %s", directory, error)
-        return None
+        return dataclasses.replace(output, deferred_check=check_directory), None
     if bundle is None:
-        return None
-    check = partial(_check_final_bundle, bundle, settings.run, output, validates)
-    return call_with_probes([directory], check)
+        return output, None
+    check_content = partial(_check_final_bundle, bundle, settings.run, output, validates)
+    final = call_with_probes([directory], check_content)
+    return dataclasses.replace(output, is_written=True), final
 
 
 def confirm_outputs(settings: CoordinatorSettings, status: Status) -> None:
@@ -116,7 +115,8 @@ def complete_backup(run: RunSettings, bundle: Bundle) -> str | None:
 
     def check_backup() -> str | None:
         store = BackupStore(path)
-        if (problem := find_backup_problem(store, expected)) and find_manifest(store, expected):
+        problem = find_backup_problem(store, expected)
+        if problem and next(find_manifests(store, expected), None):
             store.write_results(expected.result_lines)
             problem = find_backup_problem(store, expected)
         if problem is None:
@@ -177,6 +177,23 @@ def _build_damage_error(directory: Path, error: MismatchError) -> InputError:
 
 
 def _find_bundle_or_check_directory(directory: Path) -> Bundle | None:
+    """A refusal has no cause, by which it could be taken for an outage."""
+    try:
+        return _probe_directory(directory)
+    except MismatchError as error:
+        raise _build_damage_error(directory, error) from None
+    except RequestRefusedError as error:
+        # Expired credentials have various error codes, and may be renewed before the next start.
+        if isinstance(error, AccessDeniedError) or "NoSuchBucket" in str(error):
+            raise InputError(f"cannot use --output {directory}: {error}") from None
+        raise
+    except InputError as error:
+        if getattr(error.__cause__, "errno", None) in (errno.ENOSPC, errno.EDQUOT, errno.EROFS):
+            raise InputError(str(error)) from None
+        raise
+
+
+def _probe_directory(directory: Path) -> Bundle | None:
     if (bundle := find_written_bundle(directory)) is not None:
         return bundle
     try:

@@ -240,7 +240,7 @@ def run_coordinator(
     if output_directory is not None:
         output = BundleOutput(resolve_path(output_directory), encode_signing_key(signing_key))
         with reclassify_disk_faults():
-            final = check_output(replace(settings, output=output), bool(validation_inputs))
+            output, final = check_output(settings, output, bool(validation_inputs))
         if final and (problem := complete_backup(run, final.bundle)) is None:
 
             def read_ledger(from_step: int) -> bytes:
@@ -252,7 +252,7 @@ def run_coordinator(
         if final:
             _logger.warning("--output has the bundle, but --backup is incomplete: %s", problem)
             run = resume_written_bundle(run, final.bundle)
-        settings = replace(settings, output=replace(output, is_written=final is not None))
+        settings = replace(settings, output=output)
     settings = replace(settings, run=_add_validation(run, run_directory, validation_inputs))
     if is_replay:
         settings = plan_cluster_intervals(settings, parallel_interval_count)

@@ -1,5 +1,6 @@
 """Execution settings. None of them can reach the weights or a published hash."""
 
+from collections.abc import Callable
 from dataclasses import dataclass, field
 from functools import cached_property
 from pathlib import Path
@@ -174,6 +175,8 @@ class BundleOutput:
     directory: Path
     signing_key: bytes = field(repr=False)  # empty for an unsigned bundle
     is_written: bool = False  # by an earlier start, whose last backup is incomplete
+    # If directory did not answer at the start: raises InputError unless it can take the bundle.
+    deferred_check: Callable[[], object] | None = None
     # The version of each file when this process last verified the bundle; empty before that.
     verified_versions: dict[Path, object] = field(default_factory=dict)
 

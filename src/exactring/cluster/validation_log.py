@@ -75,8 +75,12 @@ def list_missing_steps(
 def add_results(
     status: Status, results: Iterable[ValidationResult], due_steps: Collection[int]
 ) -> Status:
-    """The candidates for the best step are due_steps, and the step at which the job has stopped."""
-    by_step = {x.step: x for x in results if x.step in due_steps or x.step == status.saved_step}
+    """The candidates for the best step are the validation steps, and that of a stop.
+
+    A step whose archive is lost stays one, so that no other step takes its place.
+    """
+    steps = {*due_steps, *list_validation_steps(status.total_steps or 0), status.saved_step}
+    by_step = {item.step: item for item in results if item.step in steps}
     pending_steps = tuple(sorted(set(due_steps).difference(by_step)))
     status = msgspec.structs.replace(status, pending_validation_steps=pending_steps)
     if not by_step:

@@ -16,6 +16,7 @@ from tests.support.commands import (
     start_machine,
     wait_for_status,
 )
+from tests.support.waiting import wait_until
 
 pytestmark = pytest.mark.slow
 
@@ -125,3 +126,13 @@ def test_a_resumed_run_restarts_while_its_backup_hangs(job, mount, tmp_path):
         mount.with_suffix(".fault").write_text("hang")
         options += "--listen", url.removeprefix("http://")
         assert start_coordinator(stack, backup, run, *options)[0].wait(COMMAND_TIMEOUT_S) == 0
+
+
+def test_an_output_that_returns_with_other_content_is_refused(job, mount, tmp_path):
+    (fault := mount.with_suffix(".fault")).write_text("fail")
+    with ExitStack() as stack:
+        options = "--output", mount / "rows.csv", "--failure-timeout", 1
+        coordinator, url = start_coordinator(stack, job, tmp_path / "run", *options)
+        wait_for_status(url, bool)
+        fault.unlink()
+        assert wait_until(coordinator.poll) == 2

@@ -280,3 +280,24 @@ def test_a_ring_replay_is_repeated_after_its_machines_have_exited(
     run = tmp_path / ("run" if keeps_run_directory else "standby")
     arguments = "coordinator", original.bundle, "--run-dir", run, "--listen", "127.0.0.1:0"
     assert run_json_command(*arguments, *options)["verdict"] == "complete"
+
+
+@pytest.mark.parametrize("name", ["ENOSPC", "EDQUOT", "EROFS"])
+def test_an_output_on_a_full_or_read_only_disk_is_refused(tmp_path, monkeypatch, name):
+    prelude = f"""
+import errno, os, sys
+
+def fail_creation(event, arguments):
+    if event == "os.mkdir" and str(arguments[0]).endswith("week-12"):
+        raise OSError(errno.{name}, os.strerror(errno.{name}))
+
+sys.addaudithook(fail_creation)
+"""
+    use_prelude(monkeypatch, prelude)
+    arguments = "coordinator", write_job_file(tmp_path / "job.toml"), "--run-dir", tmp_path / "run"
+    arguments += "--listen", "127.0.0.1:0", "--output", tmp_path / "week-12/bundle"
+    with commands.start_command(*arguments) as coordinator:
+        wait_until(
+            lambda: coordinator.poll() is not None or (tmp_path / "run/cluster.json").exists()
+        )
+        assert coordinator.poll() == 2

@@ -8,7 +8,8 @@ from contextlib import ExitStack
 import pytest
 
 from exactring import api
-from exactring.errors import InputError
+from exactring.audit.archive_recomputation import ArchiveRecomputer
+from exactring.errors import IncompleteCopyError, InputError
 from exactring.storage.backups.store import BackupStore
 from tests.support.cluster.job_endings import (
     STEP_COUNT,
@@ -161,3 +162,14 @@ def test_a_start_without_validation_gives_the_backup_the_logged_results(ended):
         "train", ended.job, "--run-dir", ended.run, "--threads", 1, "--backup", ended.backup
     )
     assert run_json_command("status", ended.backup)["best_step"] == ended.best_step
+
+
+def test_a_bundle_without_the_archive_of_the_best_step_names_no_other(ended, tmp_path, monkeypatch):
+    def fail_recomputation(*_, **__):
+        raise InputError("the dataset is gone")
+
+    monkeypatch.setattr(ArchiveRecomputer, "compute_archive", fail_recomputation)
+    shutil.rmtree(ended.backup / f"checkpoints/step-{ended.best_step:09d}")
+    with pytest.raises(IncompleteCopyError, match="lacks 1 archives"):
+        api.export(ended.backup, tmp_path / "new")
+    assert run_json_command("status", tmp_path / "new")["best_step"] == ended.best_step

@@ -173,3 +173,17 @@ def test_an_unreadable_manifest_without_a_copy_fails_readers_but_no_writer(
         options = "--backup", backup, "--exit-when-done", "--listen", url.removeprefix("http://")
         assert start_coordinator(stack, job, run, *options)[0].wait(COMMAND_TIMEOUT_S) == 0
     assert open_run(backup).read_status().backup_step == 40
+
+
+def test_a_run_with_other_archives_is_backed_up_behind_a_later_step(original, backup, tmp_path):
+    options = (
+        "--backup",
+        backup,
+        "--archive-interval",
+        7,
+        "--until-step",
+        15,
+        "--failure-timeout",
+        2,
+    )
+    assert train_job(original / "job.toml", tmp_path / "run", *options)["backup_step"] == 15

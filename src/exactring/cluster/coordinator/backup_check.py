@@ -1,6 +1,6 @@
 """The one check of a stored backup: after each write, and in a repeated command."""
 
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Iterator, Sequence
 from dataclasses import dataclass
 
 from exactring.cluster.validation_log import list_missing_steps
@@ -34,8 +34,8 @@ def build_expected_backup(
     )
 
 
-def find_manifest(store: BackupStore, expected: ExpectedBackup) -> BackupManifest | None:
-    """Return a manifest of the expected job and step that no later one of its step replaces."""
+def find_manifests(store: BackupStore, expected: ExpectedBackup) -> Iterator[BackupManifest]:
+    """Yield the last manifest of each step from the expected one on, if it is of that job."""
     seen_steps = set()
     for manifest in store.read_manifests():
         record = manifest.record
@@ -50,15 +50,23 @@ def find_manifest(store: BackupStore, expected: ExpectedBackup) -> BackupManifes
             and has_files
             and store.is_intact(manifest)
         ):
-            return manifest
+            yield manifest
         seen_steps.add(record.step)
-    return None
 
 
 def find_backup_problem(store: BackupStore, expected: ExpectedBackup) -> str | None:
     """Return what a reader would miss, by content. A failed read raises instead."""
-    if (manifest := find_manifest(store, expected)) is None:
-        return f"it has no intact step {expected.step} of job {expected.job_hash}"
+    problem: str | None = f"it has no intact step {expected.step} of job {expected.job_hash}"
+    # A later step may be of another run, which has other archives.
+    for manifest in find_manifests(store, expected):
+        if (problem := _find_content_problem(store, manifest, expected)) is None:
+            break
+    return problem
+
+
+def _find_content_problem(
+    store: BackupStore, manifest: BackupManifest, expected: ExpectedBackup
+) -> str | None:
     record, checkpoints = manifest.record, store.checkpoints
     if steps := [
         item.step

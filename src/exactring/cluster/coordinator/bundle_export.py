@@ -18,7 +18,8 @@ from exactring.datasets.bundle_files import (
     SIGNER_NAME,
     list_file_names,
 )
-from exactring.errors import ExactringError, IncompleteCopyError
+from exactring.errors import ExactringError, IncompleteCopyError, InputError
+from exactring.object_store.transient_errors import is_transient_error
 from exactring.storage.content_checks import read_file_version
 from exactring.system.background import start_daemon_call
 from exactring.system.files import find_file
@@ -46,13 +47,20 @@ class BundleExporter:
         self._has_started = False
 
     async def wait_for_earlier_bundle(self, output: BundleOutput) -> NoReturn:
-        """Raise if --output has a bundle that an outage hid at the start. No worker may be left."""
-        checksums_path = output.directory / CHECKSUMS_NAME
-        while True:
+        """Raise if an outage at the start hid a bundle, or a reason to refuse --output.
+
+        In the first case, no worker may be left.
+        """
+        check = output.deferred_check or partial(find_file, output.directory / CHECKSUMS_NAME)
+        has_bundle = None
+        while not self._has_started:
             try:
-                has_bundle = await _call_on_output(output, partial(find_file, checksums_path))
+                has_bundle = await _call_on_output(output, check)
                 break
-            except (ExactringError, OSError):
+            except (ExactringError, OSError) as error:
+                is_refusal = isinstance(error, InputError) and not is_transient_error(error)
+                if is_refusal and not self._has_started:
+                    raise
                 await asyncio.sleep(self._settings.run.options.failure_timeout_s)
         if has_bundle and not self._has_started:
             raise ExactringError(
