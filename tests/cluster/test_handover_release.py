@@ -288,6 +288,20 @@ def test_only_an_inactive_run_leaves_room_for_the_rest_of_the_job(
     assert hand_over(leaver, others, reserve=reserve).is_complete == is_current
 
 
+@pytest.mark.parametrize(("save_count", "is_complete"), [(3, False), (24, True)])
+def test_receiver_without_a_leader_leaves_room_for_later_archives(
+    create_directories, monkeypatch, save_count, is_complete
+):
+    leaver, *others = create_directories([None] * 3)
+    store_week(leaver, build_week(1))
+    for other in others:
+        store_week(other, build_week(2), is_current=True)
+    byte_count = count_chunk_bytes(leaver) + count_chunk_bytes(others[0])
+    capacity = MIB + byte_count + save_count * CHUNK_COUNT * CHUNK_BYTES
+    limit_disks(monkeypatch, dict.fromkeys(others, capacity))
+    assert hand_over(leaver, others).is_complete == is_complete
+
+
 def export_week(week):
     return replace(week, record=replace(week.record, exported_step=week.record.step))
 

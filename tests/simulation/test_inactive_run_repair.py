@@ -72,3 +72,9 @@ def test_sweep_leaves_room_for_the_archives_and_the_stable_copies(world):
         assert (
             min(reserve.later_byte_count, reserve.stable_byte_count) > reserve.save_byte_count > 0
         )
+
+
+@pytest.mark.parametrize("world", [{"step_count": 20, "archive_interval": 1}], indirect=True)
+def test_sweep_reserves_nothing_for_the_archives_that_exist(world):
+    for reserve in (request.reserve for request in world.requests.values()):
+        assert reserve.later_byte_count < 5 * reserve.save_byte_count

@@ -90,7 +90,8 @@ class InactiveRunRepair:
         context, number = self._context, next(self._numbers)
         self._pending_ids.remove(machine.id)
         worker, peers = machine.workers[min(machine.workers)], list(map(describe_peer, staying))
-        # From step 0, so that a finished job leaves room for a next one of its size.
-        reserve = compute_reserve(context, 0, staying, MAX_RESERVED_ARCHIVE_COUNT)
+        # A finished job leaves room for the saves of a next one of its size.
+        step = min(context.head_step, context.run.job.steps - 1)
+        reserve = compute_reserve(context, step, staying, MAX_RESERVED_ARCHIVE_COUNT)
         context.send(worker.connection_id, protocol.RestoreCopies(number, peers, reserve))
         self._request = worker, number, context.now_s + REPLY_TIMEOUT_FACTOR * context.timeout_s
