@@ -9,3 +9,5 @@
 **Fix.** Each result's line ends with a CRC-32. A leader evaluates every step again that lacks a line with a valid one, so also those of earlier releases. Readers still accept lines without a checksum, and refuse `--step best` if a damaged line leaves a step without a result.
 
 **Test.** `test_a_damaged_result_is_refused_and_evaluated_again`.
+
+**After the independent test of this fix.** A damaged result of the step at which a job was stopped went unnoticed, since readers did not expect one. Now they do if any line is damaged, and the status then has no best step (`test_a_damaged_result_of_a_stop_is_refused`).

@@ -11,3 +11,7 @@
 **Tests.** `test_a_finished_job_does_not_end_the_workers_of_the_next`, `test_a_finished_job_answers_the_documented_routes`.
 
 **Cost.** A machine that still has an earlier job's run, and never joined this one, is not released by a repetition.
+
+**After the independent test of this fix.** It still ended the machines that replayed the bundle, which have the same job hash; the settings hash is now compared too.
+And if the backup was incomplete, its term switched the next job's machines back, and then ended them. Such a term now leaves machines alone whose run has not ended, and exits with 5 if no others connect. No leader's last `Done` goes to them.
+The tests are `test_a_finished_job_does_not_end_the_workers_of_its_replay` and `test_a_job_that_completes_its_backup_takes_no_machine_from_the_next`.

@@ -11,6 +11,7 @@ The export checks the best step of the bundle that it has staged, with the funct
 A reader refuses `--step best` for a finished job whose log ends before the results, unless a later term may have run without `--validate`.
 
 The independent test of this fix found that the new check refused a bundle without the archive of the best step. Such a bundle had always named the second best. A validated step now stays a candidate without its archive (`test_a_bundle_without_the_archive_of_the_best_step_names_no_other`).
+It also found that the waiting export failed when `train` exited with its last result. It now reads the directory then (`test_an_export_reads_the_directory_if_the_coordinator_exits`).
 
 **Tests.** `test_a_full_disk_keeps_no_result_from_the_bundle_and_the_backup`, `test_an_export_of_the_last_step_waits_for_its_validation`, `test_a_log_that_has_lost_its_last_results_names_no_best_step`.
 

@@ -101,7 +101,7 @@ def _find_validation_problem(bundle: Bundle, expected: ExpectedBundle) -> str | 
         return None
     status = bundle.read_full_status()
     steps = list(status.pending_validation_steps)
-    if status.best_step is None:
+    if status.validation_step is None:
         steps = sorted(list_due_steps(bundle.summary.total_steps, bundle.summary.checkpoints))
     if expected.requires_validation and steps:
         return f"without the validation results of steps {steps}"

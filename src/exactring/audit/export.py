@@ -168,6 +168,8 @@ def _describe_bundle(
             status = Status(state="finished", saved_step=record.step, total_steps=job.steps)
             status = add_logged_results(status, events, record.archives, lambda: history.entries)
         best_step = None if status.pending_validation_steps else status.best_step
+        if status.validation_error and (steps := list(status.pending_validation_steps)):
+            _logger.warning("steps %s are not validated: %s", steps, status.validation_error)
     expected = ExpectedBundle(
         job_hash=hash_job(job),
         step=record.step,

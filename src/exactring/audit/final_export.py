@@ -37,6 +37,7 @@ from exactring.saved_state.bundle import EVENTS_NAME, MAX_EVENT_LOG_BYTES, SUMMA
 from exactring.saved_state.outputs import check_bundle_directory, find_written_bundle
 from exactring.saved_state.signatures import compute_signer, decode_signing_key
 from exactring.storage.backups.store import BackupStore
+from exactring.storage.ledger.entry import encode_entries
 from exactring.system.files import create_directory, find_file
 from exactring.system.path_probe import call_with_probes, resolve_path
 
@@ -46,6 +47,9 @@ _logger = logging.getLogger(__name__)
 class FinalBundle(NamedTuple):
     bundle: Bundle
     status: Status
+
+    def read_ledger(self, from_step: int) -> bytes:
+        return encode_entries(list(self.bundle.read_entries())[from_step:])
 
 
 def check_output(
@@ -73,10 +77,11 @@ def check_output(
         return output, None
     check_content = partial(_check_final_bundle, bundle, settings.run, output, validates)
     final = call_with_probes([directory], check_content)
-    return dataclasses.replace(output, is_written=True), final
+    result_lines = call_with_probes([directory], partial(_describe_backup, bundle)).result_lines
+    return dataclasses.replace(output, is_written=True, result_lines=tuple(result_lines)), final
 
 
-def confirm_outputs(settings: CoordinatorSettings, status: Status) -> None:
+def confirm_outputs(settings: CoordinatorSettings, status: Status) -> FinalBundle:
     """Raise unless the bundle and the backup are complete. status is that of the process's end.
 
     Another coordinator may have written them, or another job, so only the check itself counts.
@@ -105,6 +110,7 @@ def confirm_outputs(settings: CoordinatorSettings, status: Status) -> None:
             f"--output has the bundle, but --backup {get_backup_path(run)} is incomplete: "
             f"{backup_problem}. Repeat the command"
         )
+    return FinalBundle(bundle, call_on_output(bundle.read_full_status))
 
 
 def complete_backup(run: RunSettings, bundle: Bundle) -> str | None:

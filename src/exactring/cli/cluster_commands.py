@@ -6,6 +6,7 @@ from dataclasses import replace
 from pathlib import Path
 from typing import Annotated
 
+import msgspec
 from typer import Argument, Option
 
 from exactring.cli import IMPORTED_AT_UNIX_S, STARTED_AT_UNIX_S, options, run_options
@@ -180,7 +181,6 @@ def run_coordinator(
         from exactring.saved_state.signatures import encode_signing_key, load_signing_key
         from exactring.storage.backups.shards import is_backup
         from exactring.storage.directories.run_directory import INTERVALS_FILE
-        from exactring.storage.ledger.entry import encode_entries
         from exactring.system.path_probe import resolve_path
 
     configure_logging("coordinator")
@@ -234,37 +234,41 @@ def run_coordinator(
         store_url=store_url,
         credentials=credentials,
         exit_when_done=exit_when_done,
+        job_path=job,
         # Without a shared store there is no standby, and every start is meant to resume.
         started_at_unix_s=STARTED_AT_UNIX_S if store_url else IMPORTED_AT_UNIX_S,
     )
+    final = None
     if output_directory is not None:
         output = BundleOutput(resolve_path(output_directory), encode_signing_key(signing_key))
         with reclassify_disk_faults():
             output, final = check_output(settings, output, bool(validation_inputs))
         if final and (problem := complete_backup(run, final.bundle)) is None:
-
-            def read_ledger(from_step: int) -> bytes:
-                return encode_entries(list(final.bundle.read_entries())[from_step:])
-
-            announce_finished_job(settings, final.status, read_ledger, advertise)
+            announce_finished_job(settings, final.status, final.read_ledger, advertise)
             print_final_status(final.status, as_json)
             return
         if final:
             _logger.warning("--output has the bundle, but --backup is incomplete: %s", problem)
             run = resume_written_bundle(run, final.bundle)
+            validation_inputs = None  # the bundle has the results, and the rows may have changed
         settings = replace(settings, output=output)
     settings = replace(settings, run=_add_validation(run, run_directory, validation_inputs))
     if is_replay:
         settings = plan_cluster_intervals(settings, parallel_interval_count)
     serve = run_interval_coordinator if settings.run.intervals else server.run_coordinator
     status = serve(settings, advertised_host=advertise)
+    if final and status.state == "finished":
+        backup_fields = {"backup_step": status.backup_step, "backup_error": status.backup_error}
+        status = msgspec.structs.replace(final.status, **backup_fields)
     if is_replay:
         result = conclude_replay(settings.run, run_directory, status, signing_key)
         print_replay_result(result, as_json)
     else:
         print_final_status(status, as_json)
     if settings.output is not None:
-        confirm_outputs(settings, status)
+        final = confirm_outputs(settings, status)
+        if exit_when_done and settings.output.has_stop_signal.is_set():
+            announce_finished_job(settings, final.status, final.read_ledger, advertise)
 
 
 def run_worker(

@@ -39,7 +39,7 @@ from exactring.storage.directories.run_directory import (
     read_event_log,
 )
 from exactring.storage.ledger.entry import LedgerEntry, encode_entries
-from exactring.storage.referenced_blobs import list_directory_copies, list_referenced_blobs
+from exactring.storage.referenced_blobs import list_directory_copies
 from exactring.system.locks import is_directory_locked
 
 UNKNOWN_HEAD_REASON = "no coordinator is running here, and the run may be ahead of this directory"
@@ -348,10 +348,9 @@ class BackupReader(DirectoryReader):
         if job.data.dataset_hash and record.package_hash is None:
             problem = "the manifest or the notation is missing or damaged"
             return replace(status, reason=reason, backup_error=problem)
-        for blob_hash in list_referenced_blobs(record, job, self._read_blob):
-            if not (blob_hash in self._converter.blobs or self.store.has_blob(blob_hash)):
-                problem = f"the preprocessing file {blob_hash} is missing or damaged"
-                return replace(status, reason=reason, backup_error=problem)
+        if blob_hash := self.store.find_missing_blob(record, job, self._converter.blobs):
+            problem = f"the preprocessing file {blob_hash} is missing or damaged"
+            return replace(status, reason=reason, backup_error=problem)
         status = replace(status, reason=reason, backup_step=status.saved_step)
         if newest_step is not None and newest_step > record.step:
             return replace(status, backup_error=f"the later step {newest_step} is damaged")

@@ -1,5 +1,6 @@
 """Execution settings. None of them can reach the weights or a published hash."""
 
+import threading
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from functools import cached_property
@@ -175,8 +176,11 @@ class BundleOutput:
     directory: Path
     signing_key: bytes = field(repr=False)  # empty for an unsigned bundle
     is_written: bool = False  # by an earlier start, whose last backup is incomplete
+    result_lines: tuple[bytes, ...] = ()  # the validation results of that bundle
     # If directory did not answer at the start: raises InputError unless it can take the bundle.
     deferred_check: Callable[[], object] | None = None
+    # Set if a signal has ended the coordinator, which then may not have released the workers.
+    has_stop_signal: threading.Event = field(default_factory=threading.Event)
     # The version of each file when this process last verified the bundle; empty before that.
     verified_versions: dict[Path, object] = field(default_factory=dict)
 
@@ -192,6 +196,7 @@ class CoordinatorSettings:
     exit_when_done: bool = False
     output: BundleOutput | None = None
     started_at_unix_s: float | None = None  # of the process, before it loaded the job
+    job_path: Path | None = None  # of the job file
 
     @cached_property
     def blob_store(self) -> BlobStore:

@@ -1,5 +1,6 @@
 """The results of --validate in an event log, and the best step (journal/cluster-validation.md)."""
 
+import math
 from collections.abc import Callable, Collection, Iterable
 from contextlib import suppress
 
@@ -15,6 +16,7 @@ from exactring.system.decoding import DECODE_ERRORS
 VALIDATION_EVENT = "validation"
 VALIDATION_STARTED_EVENT = "validation_started"
 VALIDATION_FAILED_EVENT = "validation_failed"
+_LOSS_TOLERANCE = 1e-14  # the last digit of an earlier release's loss depends on its processor
 _TERM_EVENT = "term_started"
 _CHECKSUM_MEMBER = b',"crc32":'  # only results have one
 
@@ -66,10 +68,15 @@ def list_missing_steps(
     event_log: bytes, result_lines: Iterable[bytes], entries: Iterable[LedgerEntry]
 ) -> list[int]:
     """Return the steps for which a reader of event_log would not get the result of result_lines."""
-    stored = select_results(decode_results(event_log), entries).values()
-    rows_hashes = {item.step: item.rows_hash for item in stored}
-    expected = decode_results(b"".join(result_lines)).values()
-    return sorted({item.step for item in expected if rows_hashes.get(item.step) != item.rows_hash})
+    stored = {x.step: x for x in select_results(decode_results(event_log), entries).values()}
+    expected = {x.step: x for x in decode_results(b"".join(result_lines)).values()}
+    return sorted(
+        step
+        for step, item in expected.items()
+        if step not in stored
+        or stored[step].rows_hash != item.rows_hash
+        or not math.isclose(stored[step].log_loss, item.log_loss, rel_tol=_LOSS_TOLERANCE)
+    )
 
 
 def add_results(
@@ -112,20 +119,27 @@ def add_logged_results(
     results = decode_results(event_log)
     if not (results and (own_results := list(select_results(results, read_entries()).values()))):
         return status
-    status = add_results(status, own_results, list_due_steps(status.total_steps or 0, archives))
+    due_steps = list_due_steps(status.total_steps or 0, archives)
+    if is_damaged := any(
+        x + b"\n" not in results for x in _find_lines(event_log, _CHECKSUM_MEMBER)
+    ):
+        due_steps.add(status.saved_step or 0)  # it may be the result of a stop
+    status = add_results(status, own_results, due_steps)
     if not status.pending_validation_steps:
         return status
     last_time = max(item.time for item in own_results)
     failures = _decode_events(event_log, VALIDATION_FAILED_EVENT)
     if failures and failures[-1].time > last_time:
-        cause = failures[-1].reason
-    elif any(line + b"\n" not in results for line in _find_lines(event_log, _CHECKSUM_MEMBER)):
+        return msgspec.structs.replace(status, validation_error=failures[-1].reason)
+    if is_damaged:
         cause = "a result in the event log is damaged"
     elif status.saved_step == status.total_steps and not _has_later_term(event_log, last_time):
         cause = "the event log ends before their results"
     else:
         return status
-    return msgspec.structs.replace(status, validation_error=cause)
+    return msgspec.structs.replace(
+        status, validation_error=cause, best_step=None, best_log_loss=None, best_auc=None
+    )
 
 
 def _has_later_term(event_log: bytes, time: float) -> bool:

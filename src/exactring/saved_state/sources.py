@@ -8,6 +8,7 @@ from typing import Literal, NamedTuple, TypeVar
 
 from msgspec.structs import replace
 
+from exactring.cluster.client import UnreachableError
 from exactring.cluster.run_reader import DirectoryReader, find_client, is_url, open_run
 from exactring.cluster.status import Status
 from exactring.cluster.validation_log import add_logged_results
@@ -167,7 +168,7 @@ class ClusterSource:
 
     def _read_selected_history(self, step: int | Literal["best"]) -> History:
         """Return the history up to step. An earlier release may have kept it as the best one."""
-        if step == "best" and (status := self._wait_for_validation()).best_step is not None:
+        if step == "best" and (status := self._wait_for_validation()).validation_step is not None:
             step = get_best_step(status)
         if isinstance(reader := self._reader, DirectoryReader):
             record = read_best_record(reader.directory, is_required=step == "best")
@@ -192,8 +193,11 @@ class ClusterSource:
 
     def wait_for_results(self) -> Status | None:
         """Return the coordinator's status once it has validated all that it can; None offline."""
-        client = find_client(self._reader)
-        return wait_for_validation(client) if client else None
+        # A coordinator may exit with its last result, which its directory then has.
+        with suppress(*[UnreachableError] * isinstance(self._reader, DirectoryReader)):
+            if client := find_client(self._reader):
+                return wait_for_validation(client)
+        return None
 
     def report_export(
         self, run_id: str, job_hash: str, lineage_hash: str, checkpoint_steps: list[int]

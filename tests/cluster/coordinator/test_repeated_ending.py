@@ -1,5 +1,6 @@
 """Exit code 0 of `coordinator --output` and `export` means a right, durable bundle and backup."""
 
+import json
 import os
 import shutil
 import urllib.error
@@ -26,6 +27,7 @@ from tests.support.commands import (
     wait_for_status,
     write_job_file,
 )
+from tests.support.ports import find_free_ports
 from tests.support.s3_server import BUCKET, S3Server, requires_s3
 from tests.support.waiting import wait_until
 
@@ -301,3 +303,76 @@ sys.addaudithook(fail_creation)
             lambda: coordinator.poll() is not None or (tmp_path / "run/cluster.json").exists()
         )
         assert coordinator.poll() == 2
+
+
+@pytest.mark.parametrize("has_other_rows", [False, True])
+def test_a_backup_that_is_written_again_has_the_results_of_the_bundle(
+    ended, tmp_path, has_other_rows
+):
+    shutil.rmtree(ended.backup)
+    options = "--output", ended.bundle, "--backup", ended.backup, "--exit-when-done"
+    options += ("--validate", ended.job.parent / "training.parquet") if has_other_rows else ()
+    with ExitStack() as stack:
+        coordinator, url = start_coordinator(stack, ended.job, tmp_path / "new", *options)
+        for name in "ab":
+            start_machine(stack, url, tmp_path / name)
+        status = json.loads(coordinator.communicate(timeout=COMMAND_TIMEOUT_S)[0])
+    assert (coordinator.returncode, status["best_step"]) == (0, ended.best_step)
+    assert run_json_command("status", ended.backup)["best_step"] == ended.best_step
+
+
+def test_a_finished_job_does_not_end_the_workers_of_its_replay(original, tmp_path):
+    options = "--parallel-intervals", 1, "--until-step", 5
+    with ExitStack() as stack:
+        coordinator, url = start_coordinator(stack, original.bundle, tmp_path / "replay", *options)
+        machines = [start_machine(stack, url, tmp_path / name) for name in "ab"]
+        wait_for_status(url, lambda status: status.state == "stopped" and status.saved_step == 5)
+        commands.kill_processes([coordinator, *machines])
+        options = "--run-dir", tmp_path / "finished", "--listen", url.removeprefix("http://")
+        options += "--output", original.bundle, "--failure-timeout", 30
+        machines = [start_machine(stack, url, tmp_path / x, "--exit-when-done") for x in "ab"]
+        run_command("coordinator", original.job, *options)
+        assert [machine.poll() for machine in machines] == [None, None]
+
+
+def test_a_job_that_completes_its_backup_takes_no_machine_from_the_next(tmp_path):
+    first = write_job_file(tmp_path / "first.toml"), tmp_path / "first"
+    options = "--output", tmp_path / "bundle", "--backup", tmp_path / "backup", "--exit-when-done"
+    second = write_job_file(tmp_path / "second.toml", ENDLESS_STEP_COUNT, 8), tmp_path / "second"
+    with ExitStack() as stack:
+        coordinator, url = start_coordinator(stack, *first, *options)
+        machines = [start_machine(stack, url, tmp_path / x, "--exit-when-done") for x in "ab"]
+        assert [item.wait(COMMAND_TIMEOUT_S) for item in (coordinator, *machines)] == [0, 0, 0]
+        shutil.rmtree(tmp_path / "backup")
+        listen_options = "--listen", url.removeprefix("http://")
+        coordinator, _ = start_coordinator(stack, *second, *listen_options)
+        machines = [start_machine(stack, url, tmp_path / x, "--exit-when-done") for x in "ab"]
+        wait_for_progress(url)
+        coordinator.kill()
+        coordinator.wait()
+        options += *listen_options, "--failure-timeout", 2
+        assert start_coordinator(stack, *first, *options)[0].wait(COMMAND_TIMEOUT_S) == 5
+        assert [machine.poll() for machine in machines] == [None, None]
+        assert not list_events(first[1], "run_switched")
+
+
+def test_a_signal_after_the_export_leaves_no_worker_waiting(tmp_path, monkeypatch):
+    prelude = """
+import asyncio, os, signal
+from exactring.cluster.coordinator.bundle_export import BundleExporter
+
+async def wait_for_signal(_):
+    os.kill(os.getpid(), signal.SIGTERM)
+    await asyncio.Event().wait()
+
+BundleExporter.confirm_bundle = wait_for_signal
+"""
+    job, [port] = write_job_file(tmp_path / "job.toml"), find_free_ports(1)
+    options = "--output", tmp_path / "bundle", "--exit-when-done", "--listen", f"127.0.0.1:{port}"
+    with ExitStack() as stack:
+        use_prelude(monkeypatch, prelude)
+        coordinator, url = start_coordinator(stack, job, tmp_path / "run", *options)
+        monkeypatch.undo()
+        machines = [start_machine(stack, url, tmp_path / x, "--exit-when-done") for x in "ab"]
+        assert coordinator.wait(COMMAND_TIMEOUT_S) == 0
+        wait_until(lambda: [machine.poll() for machine in machines] == [0, 0])

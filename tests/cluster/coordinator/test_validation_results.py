@@ -9,7 +9,10 @@ import pytest
 
 from exactring import api
 from exactring.audit.archive_recomputation import ArchiveRecomputer
+from exactring.cluster.client import UnreachableError
+from exactring.cluster.validation_log import decode_results, list_missing_steps
 from exactring.errors import IncompleteCopyError, InputError
+from exactring.saved_state import sources
 from exactring.storage.backups.store import BackupStore
 from tests.support.cluster.job_endings import (
     STEP_COUNT,
@@ -172,4 +175,34 @@ def test_a_bundle_without_the_archive_of_the_best_step_names_no_other(ended, tmp
     shutil.rmtree(ended.backup / f"checkpoints/step-{ended.best_step:09d}")
     with pytest.raises(IncompleteCopyError, match="lacks 1 archives"):
         api.export(ended.backup, tmp_path / "new")
+    assert run_json_command("status", tmp_path / "new")["best_step"] == ended.best_step
+
+
+def test_a_damaged_result_of_a_stop_is_refused(original, tmp_path):
+    options = "--validate", original.holdout, "--until-step", 30, "--threads", 1
+    run_command("train", original.job, "--run-dir", tmp_path / "run", *options)
+    lower_last_loss(tmp_path / "run/coordinator/events.jsonl")
+    status = run_json_command("status", tmp_path / "run")
+    assert (status["best_step"], status["pending_validation_steps"]) == (None, [30])
+    with pytest.raises(InputError, match="damaged"):
+        api.load_model(tmp_path / "run", step="best")
+
+
+def test_a_result_without_a_checksum_is_compared_by_its_loss(ended, tmp_path):
+    log = (ended.run / "coordinator/events.jsonl").read_bytes()
+    (path := tmp_path / "events.jsonl").write_bytes(log := re.sub(rb',"crc32":\d+', b"", log))
+    lower_last_loss(path)
+    lines, entries = decode_results(log), BackupStore(ended.backup).read_history().entries
+    assert list_missing_steps(log, lines, entries) == []
+    assert list_missing_steps(path.read_bytes(), lines, entries) == [STEP_COUNT]
+
+
+def test_an_export_reads_the_directory_if_the_coordinator_exits(ended, tmp_path, monkeypatch):
+    def exit_coordinator(_):
+        monkeypatch.undo()
+        raise UnreachableError("cannot reach the coordinator")
+
+    monkeypatch.setattr(sources, "find_client", lambda _: object())
+    monkeypatch.setattr(sources, "wait_for_validation", exit_coordinator)
+    api.export(ended.run, tmp_path / "new")
     assert run_json_command("status", tmp_path / "new")["best_step"] == ended.best_step

@@ -4,6 +4,7 @@ from collections.abc import Collection, Iterator, Sequence
 from dataclasses import dataclass
 
 from exactring.cluster.validation_log import list_missing_steps
+from exactring.compat.run_packages import RecordConverter
 from exactring.storage.backups.store import BackupManifest, BackupStore
 from exactring.storage.commit_record import CheckpointId, CommitRecord
 from exactring.storage.ledger.entry import LedgerEntry
@@ -41,13 +42,10 @@ def find_manifests(store: BackupStore, expected: ExpectedBackup) -> Iterator[Bac
         record = manifest.record
         if record.step < expected.step:
             break
-        # The records of format 1 name no files.
-        has_files = record.lineage_hash is None or {*expected.file_hashes} <= {*record.file_hashes}
         if (
             record.step not in seen_steps
             and (record.step > expected.step or record.chain_hash == expected.chain_hash)
             and record.job_hashes[-1] == expected.job_hash
-            and has_files
             and store.is_intact(manifest)
         ):
             yield manifest
@@ -67,14 +65,17 @@ def find_backup_problem(store: BackupStore, expected: ExpectedBackup) -> str | N
 def _find_content_problem(
     store: BackupStore, manifest: BackupManifest, expected: ExpectedBackup
 ) -> str | None:
-    record, checkpoints = manifest.record, store.checkpoints
+    converter = RecordConverter(store.blobs.directory, store.read_blob)  # for format 1
+    record, checkpoints = converter.convert_record(manifest.record, manifest.job), store.checkpoints
+    if hashes := sorted({*expected.file_hashes} - {*record.file_hashes}):
+        return f"its step {record.step} has another lineage or package than {hashes[0]}"
     if steps := [
         item.step
         for item in expected.archives
         if item not in record.checkpoints or not checkpoints.has_intact_chunks(item)
     ]:
         return f"the archives of steps {steps} are missing or damaged"
-    if blob_hash := store.find_missing_blob(record, manifest.job):
+    if blob_hash := store.find_missing_blob(record, manifest.job, converter.blobs):
         return f"the preprocessing file {blob_hash} is missing or damaged"
     if expected.result_lines and (
         steps := list_missing_steps(store.read_events(), expected.result_lines, expected.entries)

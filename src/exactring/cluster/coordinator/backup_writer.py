@@ -117,10 +117,11 @@ class BackupWriter:
         # hash, and follow it.
         new_archives = [item for item in record.archives if item not in stored_archives]
         problems = await self._upload_archives(history, new_archives)
-        # A process without --validate copies the results of its predecessors too.
-        logged_lines = _list_own_lines(await self._read_events(), history)
         result_lines = _list_own_lines(b"".join(result_lines), history)
-        await self._write_results({*logged_lines, *result_lines})
+        # A process without --validate copies the results of its predecessors.
+        await self._write_results(
+            result_lines or _list_own_lines(await self._read_events(), history)
+        )
         is_written = await self._write_metadata(
             history, [item for item in archives.values() if item.step <= record.step]
         )

@@ -30,10 +30,25 @@ class DoneDelivery:
         self._heard_at_s: dict[WorkerId, float] = {}  # of the workers that must acknowledge
         self._machine_ids: set[MachineId] = set()
         self._joined_at_s = time.monotonic()
+        self._connected_machines: dict[int, tuple[MachineId, float]] = {}  # and since when
+        # By probed machine: the settings hash of its run, or None unless that is under way.
+        self._active_hashes: dict[MachineId, str | None] = {}
+
+    def has_available_worker(self, settings_hash: str) -> bool:
+        """Return whether a worker is connected that is known not to belong to another job."""
+        machines = (machine for machine, _ in self._connected_machines.values())
+        return any(self._active_hashes.get(item, "") in (None, settings_hash) for item in machines)
 
     def observe_message(self, connection_id: int, message: protocol.WorkerMessage | None) -> None:
         now_s = time.monotonic()
+        if isinstance(message, protocol.MachineState) and connection_id in self._connected_machines:
+            machine, run = self._connected_machines[connection_id][0], message.runs.current
+            if run or machine not in self._active_hashes:  # only the answer to a Probe has runs
+                self._active_hashes[machine] = (
+                    None if not run or run.has_ended else run.settings_hash
+                )
         if isinstance(message, protocol.Hello):
+            self._connected_machines[connection_id] = message.machine, now_s
             self._worker_ids[connection_id] = message.machine.name, message.worker_index
             self._heard_at_s[message.machine.name, message.worker_index] = now_s
             if message.machine not in self._machine_ids:
@@ -52,17 +67,34 @@ class DoneDelivery:
 
     def remove_connection(self, connection_id: int) -> None:
         self._worker_ids.pop(connection_id, None)
+        self._connected_machines.pop(connection_id, None)
 
-    async def deliver_done(self, done: protocol.Done, is_cancelled: Callable[[], bool]) -> None:
-        """Send done on each connection, new ones too, until all workers acknowledge or time out."""
+    async def deliver_done(
+        self,
+        done: protocol.Done,
+        is_cancelled: Callable[[], bool],
+        settings_hash: str | None = None,
+    ) -> None:
+        """Send done on each connection, new ones too, until all workers acknowledge or time out.
+
+        With settings_hash, the machines of other jobs that are under way get none.
+        """
         timeout_s = ACKNOWLEDGEMENT_TIMEOUT_FACTOR * self._failure_timeout_s
         deadline_s = time.monotonic() + timeout_s
         notified_ids: set[int] = set()
+        join_timeout_s = JOIN_TIMEOUT_FACTOR * self._failure_timeout_s
         while (now_s := time.monotonic()) < deadline_s and not is_cancelled():
             for connection_id in self._worker_ids.keys() - notified_ids:
-                notified_ids.add(connection_id)
-                self._send(connection_id, done)
-            is_joining = now_s < self._joined_at_s + JOIN_TIMEOUT_FACTOR * self._failure_timeout_s
+                machine, connected_at_s = self._connected_machines[connection_id]
+                is_probed = (
+                    machine in self._active_hashes or now_s > connected_at_s + join_timeout_s
+                )
+                if settings_hash and self._active_hashes.get(machine) not in (None, settings_hash):
+                    self.exempt_worker(connection_id)
+                elif is_probed or not settings_hash:
+                    notified_ids.add(connection_id)
+                    self._send(connection_id, done)
+            is_joining = now_s < self._joined_at_s + join_timeout_s
             if not is_joining and all(now_s > t + timeout_s for t in self._heard_at_s.values()):
                 break
             await asyncio.sleep(TICK_INTERVAL_S)

@@ -76,7 +76,8 @@ async def _serve_workers(
         application.router.add_get(protocol.WORKER_PATH, serve_worker)
         application.router.add_route("*", "/v1/{route:.+}", _refuse_request)
         await start_site(stack, application, settings, listener)
-        await delivery.deliver_done(protocol.Done(0), lambda: bool(stop_signals))
+        # Nobody repeats a command that has exited with 0, so only a second signal ends the wait.
+        await delivery.deliver_done(protocol.Done(0), lambda: len(stop_signals) > 1)
         for key, connection in connections.items():
             if key in released_ids:
                 connection.send(protocol.encode_message(protocol.CoordinatorExiting()))
@@ -84,10 +85,12 @@ async def _serve_workers(
 
 
 def _is_of_job(state: protocol.MachineState, settings: CoordinatorSettings, status: Status) -> bool:
-    """A machine without a run waits for any job."""
-    if (record := state.record) is not None:
-        return record.job_hashes[-1] == status.job_hash or record.public_run_id == status.run_id
-    return state.settings_hash in (None, settings.run.hash_settings())
+    """A machine without a run waits for any job. A replay has the job, but other settings."""
+    settings_hash = settings.run.hash_settings()
+    if (record := state.record) is None:
+        return state.settings_hash in (None, settings_hash)
+    is_same_run = record.job_hashes[-1] == status.job_hash or record.public_run_id == status.run_id
+    return is_same_run and record.settings_hash == settings_hash
 
 
 def _build_application(

@@ -138,6 +138,7 @@ async def _serve_requests(
 ) -> Status:
     tls = load_http_server_context(settings.credentials) if settings.credentials else None
     stop_signals = collect_stop_signals()
+    event_log.result_lines = settings.output.result_lines if settings.output else ()
     forwarder = Forwarder(settings)
     guard = JobGuard(settings, storage, forwarder)
     probe = LeaderProbe(storage.store, forwarder)
@@ -191,7 +192,9 @@ async def _serve_requests(
         status = ended.result()
         published = candidate.driver.leader.published if candidate.driver else None
         if not settings.run.expected_machines:  # `train` terminates its own workers
-            await _deliver_done(candidate, status, stop_signals)
+            await _deliver_done(settings.run, candidate, status, stop_signals)
+        if settings.output is not None and stop_signals:
+            settings.output.has_stop_signal.set()
         if candidate.driver:
             candidate.driver.announce_exit()
         is_job_outcome = not stop_signals and status.exit_code != InputError.exit_code
@@ -202,13 +205,17 @@ async def _serve_requests(
         return status
 
 
-async def _deliver_done(candidate: Candidate, status: Status, stop_signals: list[int]) -> None:
+async def _deliver_done(
+    run: RunSettings, candidate: Candidate, status: Status, stop_signals: list[int]
+) -> None:
     """After a stop signal or a refused job file, the workers wait for another coordinator."""
     if (driver := candidate.driver) is None or stop_signals:
         return
     if driver.leader.published or status.exit_code != InputError.exit_code:
         await driver.done_delivery.deliver_done(
-            Done(status.exit_code), lambda: bool(stop_signals) or driver.has_ended
+            Done(status.exit_code),
+            lambda: bool(stop_signals) or driver.has_ended,
+            run.hash_settings(),
         )
 
 
@@ -267,16 +274,20 @@ async def _wait_for_end(
 async def _require_workers(run: RunSettings, candidate: Candidate) -> NoReturn:
     """The bundle is written, so the workers may have exited permanently. Raise if none connects."""
     timeout_s = WORKER_TIMEOUT_FACTOR * run.options.failure_timeout_s
-    deadline_s = time.monotonic() + timeout_s
+    deadline_s, settings_hash = time.monotonic() + timeout_s, run.hash_settings()
     while time.monotonic() < deadline_s:
         await asyncio.sleep(TICK_INTERVAL_S)
         driver = candidate.driver
-        if driver is None or driver.has_workers or driver.is_done:
+        if (
+            driver is None
+            or driver.done_delivery.has_available_worker(settings_hash)
+            or driver.is_done
+        ):
             deadline_s = time.monotonic() + timeout_s
     raise IncompleteCopyError(
         f"--output has the bundle, but --backup {run.options.backup_path} is incomplete or "
-        f"unreadable, and no worker has connected for {timeout_s:g} s. Start the workers and "
-        "repeat the command, or omit --backup"
+        f"unreadable, and no worker has connected for {timeout_s:g} s, other than those of a later "
+        "job. Start the workers and repeat the command, or omit --backup"
     )
 
 

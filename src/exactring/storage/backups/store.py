@@ -10,7 +10,7 @@ import logging
 import re
 import secrets
 import time
-from collections.abc import Callable, Collection, Iterator
+from collections.abc import Callable, Collection, Iterator, Mapping
 from contextlib import suppress
 from pathlib import Path
 from typing import Annotated
@@ -248,7 +248,7 @@ class BackupStore:
         from exactring.datasets.lineage_revisions import find_removed_column  # loads NumPy
 
         values_hash = stored.record.values_hash
-        values = values_hash != EMPTY_HASH and self._read_blob(values_hash)
+        values = values_hash != EMPTY_HASH and self.read_blob(values_hash)
         if values and (column := find_removed_column(values, lineage)) and self.is_intact(stored):
             raise self._build_refusal(_describe_missing_value(column))
 
@@ -312,9 +312,15 @@ class BackupStore:
         self._protected_hashes = set(hashes).difference(missing_hashes)
         return missing_hashes
 
-    def find_missing_blob(self, record: CommitRecord, job: Job) -> str | None:
-        """Return the hash of a blob that an export of job needs, and that is absent or damaged."""
-        hashes = self.blobs.list_missing_hashes(list_referenced_blobs(record, job, self._read_blob))
+    def find_missing_blob(
+        self, record: CommitRecord, job: Job, converted: Mapping[str, bytes]
+    ) -> str | None:
+        """Return the hash of a blob that an export of job needs, and that is absent or damaged.
+
+        converted has the blobs that were derived from the files of an earlier release.
+        """
+        hashes = list_referenced_blobs(record, job, lambda x: converted.get(x) or self.read_blob(x))
+        hashes = self.blobs.list_missing_hashes(item for item in hashes if item not in converted)
         return next(itertools.filterfalse(self.has_blob, hashes), None)
 
     def write_events(self, events: bytes) -> None:
@@ -465,7 +471,7 @@ class BackupStore:
         if not (added_hashes and (newest := next(self.read_manifests(), None))):
             return set()
         with suppress(OSError):
-            added_hashes -= {*list_referenced_blobs(newest.record, newest.job, self._read_blob)}
+            added_hashes -= {*list_referenced_blobs(newest.record, newest.job, self.read_blob)}
         return added_hashes
 
     def _list_added_blobs(self) -> list[BlobStore]:
@@ -549,13 +555,13 @@ class BackupStore:
         column = find_missing_column(first, second)
         return None if column is None or has_all_values(first, second) else column
 
-    def _read_blob(self, blob_hash: str) -> bytes | None:
+    def read_blob(self, blob_hash: str) -> bytes | None:
         return read_verified(blob_hash, self.list_blob_copies(blob_hash))
 
     def _read_lineage(self, record: CommitRecord) -> bytes | None:
         if record.lineage_hash is None:
             return None
-        return b"" if record.lineage_hash == EMPTY_HASH else self._read_blob(record.lineage_hash)
+        return b"" if record.lineage_hash == EMPTY_HASH else self.read_blob(record.lineage_hash)
 
     def _list_manifests(self) -> list[tuple[int, int, Path]]:
         """Return the step, the number within that step and the path of each, in order."""

@@ -111,6 +111,11 @@ class ForeignRuns:
         is_deleted = self._has_deleted_run(state)
         is_other_cluster = self.is_own_run(current, run_id) and not (is_shared or is_deleted)
         has_ended = (current.settings_hash, current.run_id) in self._ended_runs
+        origin, is_other_job = context.run.origin, current.settings_hash != self._settings_hash
+        if origin and origin.run_id and is_other_job and not has_ended:
+            # A job whose bundle is written neither takes nor refuses the machines of the next.
+            self._disconnect_workers(machine)
+            return
         is_listed = any(
             run.settings_hash == self._settings_hash
             and (run.run_id == run_id if run_id else not self.is_previous_job(run.run_id))
