@@ -12,7 +12,8 @@ from msgspec.structs import replace
 
 from exactring.cluster.machine.handover import receiver
 from exactring.cluster.machine.handover.attempts import summarize_attempt
-from exactring.cluster.protocol import SpaceReserve
+from exactring.cluster.machine.peer_registry import PeerRegistry
+from exactring.cluster.protocol import Peers, SpaceReserve
 from exactring.cluster.replica import Replica
 from exactring.storage.checkpoints import store as checkpoint_store
 from exactring.storage.checkpoints.store import CheckpointStore
@@ -288,17 +289,16 @@ def test_only_an_inactive_run_leaves_room_for_the_rest_of_the_job(
     assert hand_over(leaver, others, reserve=reserve).is_complete == is_current
 
 
-@pytest.mark.parametrize(("save_count", "is_complete"), [(3, False), (24, True)])
+@pytest.mark.parametrize(("capacity_mib", "is_complete"), [(31, False), (32, True)])
 def test_receiver_without_a_leader_leaves_room_for_later_archives(
-    create_directories, monkeypatch, save_count, is_complete
+    create_directories, monkeypatch, capacity_mib, is_complete
 ):
     leaver, *others = create_directories([None] * 3)
     store_week(leaver, build_week(1))
     for other in others:
-        store_week(other, build_week(2), is_current=True)
-    byte_count = count_chunk_bytes(leaver) + count_chunk_bytes(others[0])
-    capacity = MIB + byte_count + save_count * CHUNK_COUNT * CHUNK_BYTES
-    limit_disks(monkeypatch, dict.fromkeys(others, capacity))
+        peers = Peers([], TIMEOUT_S, later_byte_count=30 * MIB)
+        PeerRegistry(other.path, (), None).store_leader_list(peers)
+    limit_disks(monkeypatch, dict.fromkeys(others, capacity_mib * MIB))
     assert hand_over(leaver, others).is_complete == is_complete
 
 

@@ -12,6 +12,7 @@ from exactring.job.layout import STATE_BYTES_PER_VALUE, Layout
 from exactring.storage.directories.file_systems import compute_file_system_id
 from tests.simulation.disk import Disk
 from tests.simulation.scaling import kill_machines, run_until_event
+from tests.simulation.world import run_for
 from tests.support.simulation.correlated_faults import (
     count_fewest_copies,
     create_world,
@@ -338,3 +339,19 @@ def test_archives_move_off_a_disk_that_the_later_ones_would_fill(zones):
         run_until_step(world, step)
         assert capacity.get(name) > 0, f"the disk of {name} is full"
     assert min(count_fewest_copies(world, step) for step in range(6, 580, 6)) == 3
+
+
+@pytest.mark.usefixtures("many_chunks")
+def test_stable_copy_that_a_low_disk_deletes_is_replaced_within_four_timeouts():
+    world = create_world(8, 600, archive_interval=6, stable_count=3, spare_copies=0)
+    capacity = DiskCapacity(world, 4000)
+    run_until_step(world, 100)
+    stable_names = set(world.disks) - set(world.preemptible_names)
+    capacity.limit_free_space(name := min(stable_names), 10)
+    complete_at_s, keys = world.clock.now_s, [*itertools.product((6, 60), range(world.chunk_count))]
+    while world.published.record.step < 300:
+        run_for(world, 0.1)
+        assert capacity.get(name) > 0, f"the disk of {name} is full"
+        if all(stable_names.intersection(world.list_copies(*key)) for key in keys):
+            complete_at_s = world.clock.now_s
+        assert world.clock.now_s - complete_at_s <= 4 * world.timeout_s

@@ -283,6 +283,7 @@ class Peers(Message, frozen=True):
 
     machines: list[Peer]
     failure_timeout_s: float
+    later_byte_count: int = 0  # of SpaceReserve, for the handovers that it receives then
 
 
 class SpaceReserve(Struct, frozen=True):

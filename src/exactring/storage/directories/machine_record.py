@@ -59,6 +59,7 @@ class PeerList(Struct, frozen=True):
     failure_timeout_s: float
     coordinator_urls: tuple[str, ...] = ()  # of this machine, when a leader last sent a list
     former_machines: tuple[MachineId, ...] = ()  # its peers under earlier coordinator_urls
+    later_byte_count: int = 0  # as in the leader's Peers
 
 
 class MachineRecord(Struct, frozen=True, kw_only=True):

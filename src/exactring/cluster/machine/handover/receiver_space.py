@@ -4,13 +4,11 @@ import errno
 import shutil
 import threading
 from collections.abc import Iterator
-from contextlib import contextmanager, suppress
-from itertools import pairwise
+from contextlib import contextmanager
 from pathlib import Path
 
-from exactring.cluster.control.copies.disk_space import MAX_RESERVED_ARCHIVE_COUNT
 from exactring.cluster.control.copies.spare_saves import RESERVED_SAVE_COUNT
-from exactring.cluster.control.copies.stable_copies import STABLE_SAVE_COUNT
+from exactring.cluster.machine.peer_registry import read_peers
 from exactring.cluster.network.handover_messages import CopyKind
 from exactring.cluster.protocol import SpaceReserve
 from exactring.storage.directories.history_reader import HistoryReader
@@ -37,10 +35,9 @@ class ReceiverSpace:
         if reserve is None:
             summary = read_run_entry(self._directory).summary
             is_finished = summary is not None and bool(summary.finished_job_hashes)
-            save_bytes = 0 if is_finished else max(sizes, default=0)
-            reserve = SpaceReserve(
-                save_bytes, save_bytes and save_bytes * self._count_later_saves()
-            )
+            later_byte_count = read_peers(self._directory).later_byte_count
+            reserve = SpaceReserve(max(sizes, default=0), later_byte_count)
+            reserve = SpaceReserve() if is_finished else reserve
         recent = shutil.disk_usage(self._directory).free - self._claimed_byte_count
         recent -= RECORD_BYTES + reserve.save_byte_count
         archive = recent - max(0, (RESERVED_SAVE_COUNT - 1) * reserve.save_byte_count - sum(sizes))
@@ -62,19 +59,6 @@ class ReceiverSpace:
         finally:
             with self._lock:
                 self._claimed_byte_count -= byte_count
-
-    def _count_later_saves(self) -> int:
-        """Estimate the count of compute_reserve. Only the leader knows the archive interval."""
-        store, archive_count = HistoryReader(self._directory), MAX_RESERVED_ARCHIVE_COUNT
-        if (record := store.read_stored_record()) is None:
-            return 0
-        archive_steps = (item.step for item in record.archives)
-        steps = sorted({record.resumed_step or 0, *archive_steps, record.step})[-3:]
-        min_interval = max((later - step for step, later in pairwise(steps)), default=1)
-        with suppress(OSError):
-            if last_step := max((job.steps for job in store.read_job_files()), default=0):
-                archive_count = min(archive_count, (last_step - record.step) // min_interval + 1)
-        return archive_count + STABLE_SAVE_COUNT
 
     def _list_save_sizes(self) -> list[int]:
         store = HistoryReader(self._directory)
