@@ -59,6 +59,7 @@ CASES |= {
         {"numerics_version": 2, "optimizer": OptimizerSpec(input_epsilon=Decimal("0.3"))},
         None,
     ),
+    "headroom_bits": ({"numerics_version": 3, "optimizer": {"headroom_bits": 5}}, None),
     "monotonic": (MONOTONIC | {"optimizer": WARM_UP, "level_table_width": 3}, 999),
     "monotonic_residual": (
         MONOTONIC | {"hidden_sizes": (9, 9, 1), "residual": True, "optimizer": HIGH_RATE},
