@@ -26,7 +26,8 @@ def test_the_file_spells_out_every_setting_and_has_the_reported_hash(tmp_path):
     assert (hash_job(job), paths.dataset, result.trial_count) == (result.job_hash, dataset, 0)
     table = tomllib.loads(path.read_text())
     omitted_keys = set(OptimizerSection.__struct_fields__) ^ set(table["optimizer"])
-    assert omitted_keys == {"pilot", "sampling_threshold"}  # a small job samples nothing
+    # A small job samples nothing. One target needs no headroom, a key that earlier releases refuse.
+    assert omitted_keys == {"pilot", "sampling_threshold", "headroom_bits"}
     omitted_keys = set(ModelSection.__struct_fields__) - set(table["model"])
     assert omitted_keys == {"embedding_sizes", "warm_start"}
 
