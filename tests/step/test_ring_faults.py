@@ -12,6 +12,7 @@ import pytest
 from exactring.cluster.network.certificates import create_credentials
 from exactring.cluster.network.credentials import load_tls_contexts
 from exactring.step.codec.packing import pack_values, unpack_values
+from exactring.step.executor import _DELIVERY_KINDS
 from exactring.step.rows import routes as sparse_routes
 from exactring.transport import link_io
 from exactring.transport.endpoint import make_generation_key
@@ -57,14 +58,25 @@ def expected_digest():
     return train_alone(step_count=1)
 
 
-def run_failing_step(cluster):
-    """Abort everybody after the first failure, as the coordinator does; return the errors."""
-    futures = cluster.submit_all(lambda worker: worker.run_step(1))
+def run_uncommitted_step(worker):
+    return worker.pipeline.run_step(1, 0, lambda: 1 << worker.rank)
+
+
+def run_failing_step(cluster, unaffected_ranks=(), expected_digest=None):
+    """Abort everybody after the first failure, as the coordinator does; return the errors.
+
+    Only unaffected_ranks may finish the step, and then with expected_digest.
+    """
+    futures = cluster.submit_all(run_uncommitted_step)
     wait(futures, timeout=120, return_when=FIRST_EXCEPTION)
     for worker in cluster.workers:
         worker.ring.abort()
     errors = [future.exception(timeout=120) for future in futures]
-    assert all(isinstance(error, RingError) for error in errors), errors
+    for rank, error in enumerate(errors):
+        if error is None and rank in unaffected_ranks:
+            assert futures[rank].result().digest == expected_digest
+        else:
+            assert isinstance(error, RingError), errors
     return errors
 
 
@@ -107,8 +119,17 @@ def test_an_abort_at_every_frame_is_recovered(cluster, expected_digest):
             send(header, payload)
 
         intercept_frames(target, abort_at_key)
-        run_failing_step(cluster)
+        # The summary does not wait for the delivery of new weights, so a third worker can finish.
+        other_ranks = {worker.rank for worker in cluster.workers} - {target.rank, key.peer}
+        run_failing_step(
+            cluster, other_ranks if key.kind in _DELIVERY_KINDS else (), expected_digest
+        )
         restart_step(cluster)
+    check_recovery(cluster, expected_digest)
+
+
+def test_a_step_that_all_have_finished_is_discarded_without_a_commit(cluster, expected_digest):
+    cluster.run_all(run_uncommitted_step)
     check_recovery(cluster, expected_digest)
 
 
