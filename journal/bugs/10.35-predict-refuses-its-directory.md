@@ -4,8 +4,8 @@
 
 **Cause.** Only a command with `--scheduler` accepted a directory of parts.
 
-**Fix.** `write_single_file` removes such a directory once the new file is written.
+**Fix.** `write_single_file` replaces such a directory; in a store by one part (`new-single-file-over-a-directory.md`).
 
 **Test.** `test_command_without_a_scheduler_replaces_a_directory`.
 
-**Cost.** A kill between the two steps leaves no output.
+**Cost.** On a file system, a kill between two renames leaves the earlier output in `.NAME.replaced`.

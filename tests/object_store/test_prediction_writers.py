@@ -11,6 +11,7 @@ import pytest
 from exactring import api
 from exactring.errors import ExactringError, InputError
 from exactring.object_store import parse_path
+from exactring.scoring import prediction_objects
 from tests.support.audit.rebuild import build_bundle
 from tests.support.object_store.remote_tasks import SCHEDULER, deny_deletions, use_thread_cluster
 from tests.support.s3_server import BUCKET, requires_s3
@@ -157,8 +158,42 @@ def test_command_without_a_scheduler_replaces_a_directory(
     write_scores(output, 0)
     monkeypatch.setattr("exactring.scoring.graph.MIN_GRAPH_BYTES", 1 << 30)
     expected = write_scores(output, 1, scheduler=None)
-    assert pq.read_table(pa.py_buffer(output.read_bytes()))["id"].to_pylist() == expected
-    assert [path for path in output.parent.rglob("*") if path.is_file()] == [output]
+    (path,) = (path for path in output.parent.rglob("*") if path.is_file())
+    assert output == (path if is_local else path.parent)
+    assert pq.read_table(pa.py_buffer(path.read_bytes()))["id"].to_pylist() == expected
+
+
+@pytest.mark.parametrize("refused_name", [".partial/", "/part-"])
+def test_refused_upload_without_a_scheduler_keeps_the_directory(
+    server, root, write_scores, monkeypatch, refused_name
+):
+    def enforce_quota(request):
+        is_refused = refused_name in request.key or request.key.endswith("scores.parquet")
+        return (403, "QuotaExceeded") if request.kind == "PUT" and is_refused else None
+
+    expected = write_scores(output := root / "scores.parquet", 0)
+    monkeypatch.setattr("exactring.scoring.graph.MIN_GRAPH_BYTES", 1 << 30)
+    server.inject_fault = enforce_quota
+    with pytest.raises(ExactringError, match="QuotaExceeded"):
+        write_scores(output, 1, scheduler=None)
+    assert read_keys(server, output) == expected
+
+
+def test_command_without_a_scheduler_during_a_commit_leaves_its_output(
+    server, root, write_scores, monkeypatch
+):
+    def check_and_run_other(*arguments):
+        monkeypatch.setattr(prediction_objects, "_check_targets", check_targets)
+        listed = check_targets(*arguments)
+        results.append(write_scores(output, 1, scheduler=None))
+        return listed
+
+    output, results = root / "scores.parquet", []
+    check_targets = prediction_objects._check_targets
+    monkeypatch.setattr("exactring.scoring.graph.MIN_GRAPH_BYTES", 1 << 30)
+    monkeypatch.setattr(prediction_objects, "_check_targets", check_and_run_other)
+    write_scores(output, 0)
+    assert [read_keys(server, output)] == results
 
 
 def test_part_above_the_limit_of_one_copy_is_copied_in_parts(

@@ -12,7 +12,11 @@ from contextlib import suppress
 
 from exactring.errors import ExactringError, InputError
 from exactring.object_store import S3Path
-from exactring.object_store.client import PreconditionError, UnsupportedRequestError
+from exactring.object_store.client import (
+    PreconditionError,
+    RequestRefusedError,
+    UnsupportedRequestError,
+)
 from exactring.object_store.operations import copy_object, write_object
 from exactring.object_store.temporary_objects import (
     discard_directories,
@@ -42,23 +46,15 @@ def commit_objects(
     if any(name not in staged or staged[name].stat().st_size != sizes[name] for name in sizes):
         raise build_conflict_error(output)
     sources = [staged[name] for name in sizes]
-    if _list_contents(_list_objects(output)) == _list_contents(sources):
+    if (
+        _list_contents(_list_objects(output)) == _list_contents(sources)
+        and not output.is_nonempty_object()
+    ):
         discard_directories(directory.parent, directory)
     elif is_deletion_allowed(output):
         _replace_objects(sources, output)
     else:
         _create_objects(sources, output, empty_part)
-
-
-def delete_output_objects(output: S3Path) -> None:
-    """Delete a directory of parts, which readers refuse until it is gone."""
-    if not is_deletion_allowed(output):
-        raise _build_permission_error(output)
-    (marker := output / f"{secrets.token_hex(8)}-{INCOMPLETE_NAME}").write_bytes(_MARKER_CONTENT)
-    markers, parts = _split_markers(_list_objects(output))
-    _delete_objects(parts)
-    _delete_objects({*markers, marker})
-    output.unlink()  # SeaweedFS keeps an empty directory, and refuses an object of its name
 
 
 def _replace_objects(sources: Sequence[S3Path], output: S3Path) -> None:
@@ -72,19 +68,22 @@ def _replace_objects(sources: Sequence[S3Path], output: S3Path) -> None:
     (marker := output / f"{writer}-{INCOMPLETE_NAME}").write_bytes(_MARKER_CONTENT)
     try:
         markers = {*_split_markers(_list_objects(output))[0]} - {marker}
-        _check_sources(sources, output)  # or two commands would make each other fail
+        if not _has_sources(sources):  # or two commands would make each other fail
+            raise build_conflict_error(output)
         discard_directories(directory.parent, directory)
         replaced = {*_split_markers(_list_objects(output))[1]}
         _copy_objects(sources, targets)
         listed = _check_targets(sources, targets, output)
-    except (ExactringError, FileNotFoundError):
-        try:
-            _check_sources(sources, output)
-        except InputError:  # after any other error, a delayed copy may still add a part
-            _delete_objects(x for x in _list_objects(output) if x.stem.endswith(writer))
-            marker.unlink()
+    except (ExactringError, FileNotFoundError) as error:
+        has_sources = _has_sources(sources)
+        if has_sources and not isinstance(error, RequestRefusedError):
+            raise  # a delayed copy may still add a part, so the marker stays
+        discard_directories(directory)
+        _delete_objects(path for path in _list_objects(output) if path.stem.endswith(writer))
+        marker.unlink()
+        if has_sources:
             raise
-        raise
+        raise build_conflict_error(output) from None
     writers = {path.name.partition("-")[0] for path in markers}
     replaced |= {path for path in listed if path.stem.rpartition("-")[2] in writers}
     _delete_objects(replaced)
@@ -131,9 +130,8 @@ def _split_markers(paths: Sequence[S3Path]) -> tuple[list[S3Path], list[S3Path]]
     return markers, [path for path in paths if path not in markers]
 
 
-def _check_sources(sources: Sequence[S3Path], output: S3Path) -> None:
-    if not {*sources} <= {*list_temporary_objects(sources[0].parent)}:
-        raise build_conflict_error(output)
+def _has_sources(sources: Sequence[S3Path]) -> bool:
+    return {*sources} <= {*list_temporary_objects(sources[0].parent)}
 
 
 def _check_targets(

@@ -6,6 +6,7 @@ Tasks write only to a hidden directory, so a late repetition of one cannot chang
 import re
 import secrets
 import shutil
+import tempfile
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from pathlib import Path
@@ -18,12 +19,13 @@ from exactring.engines.shared_files import create_task_directory
 from exactring.errors import InputError
 from exactring.ingest.dataset_output import apply_directory_mode, is_io_error
 from exactring.object_store import S3Path, is_directory
+from exactring.object_store.exclusive_upload import upload_output_file
 from exactring.object_store.temporary_objects import (
     discard_directories_or_warn,
     open_temporary_directory,
     upload_temporary_file,
 )
-from exactring.saved_state.outputs import write_output_file
+from exactring.saved_state.outputs import report_write_errors, write_output_file
 from exactring.scoring import prediction_objects
 from exactring.scoring.prediction_objects import INCOMPLETE_NAME, build_part_name
 from exactring.system.files import (
@@ -32,6 +34,7 @@ from exactring.system.files import (
     open_output,
     replace_durably,
     sync_directory,
+    sync_file,
     write_durably,
 )
 
@@ -57,7 +60,7 @@ def open_directory(engine: Engine, output: Path, work_directory: Path) -> Iterat
         return
     if find_file(owner_path := work_directory / _OWNER_NAME) is None:
         write_durably(owner_path, secrets.token_bytes(8))
-    root = output.with_name(f".{output.name}.partial")
+    root = _get_staging_prefix(output)
     open_temporary_directory(directory := root / owner_path.read_bytes().hex())
     engine.set_exchange_directory(directory)
     try:
@@ -124,20 +127,50 @@ def commit_parts(parts: Sequence[Part], directory: Path, output: Path, empty_par
 
 @contextmanager
 def write_single_file(output: Path) -> Iterator[BinaryIO]:
-    """Like write_output_file. An earlier directory of parts is deleted once the file is written."""
-    replaced = output.with_name(f".{output.name}.replaced")
-    with write_output_file(output) as file:
-        yield file
-        file.flush()
-        if _check_parts(output):
-            if isinstance(output, S3Path):
-                prediction_objects.delete_output_objects(output)
-            else:
+    """Like write_output_file, but it also replaces a directory of parts.
+
+    In an object store the file becomes that directory's only part: no store swaps a prefix for an
+    object in one step, and some cannot have both.
+    """
+    if isinstance(output, S3Path):
+        with report_write_errors(output), tempfile.TemporaryFile(prefix="exactring-") as spool:
+            yield spool
+            spool.flush()
+            _upload_single_file(Path(f"/proc/self/fd/{spool.fileno()}"), output)
+        return
+    replaced, is_moved = output.with_name(f".{output.name}.replaced"), False
+    try:
+        with write_output_file(output) as file:
+            yield file
+            if _check_parts(output):
+                sync_file(file)
                 shutil.rmtree(replaced, ignore_errors=True)
-                output.rename(replaced)
-    if not isinstance(output, S3Path) and find_file(replaced):
+                is_moved = bool(output.rename(replaced))
+    except BaseException:
+        if is_moved:
+            with suppress(OSError):  # output exists
+                replaced.rename(output)
+        raise
+    if find_file(replaced):
         shutil.rmtree(replaced, ignore_errors=True)
         sync_directory(output.parent)
+
+
+def _upload_single_file(source: Path, output: S3Path) -> None:
+    if not _check_parts(output):
+        upload_output_file(output, source, is_exclusive=False)
+        return
+    name = secrets.token_hex(8)
+    open_temporary_directory(directory := _get_staging_prefix(output) / name)
+    try:
+        upload_temporary_file(directory / name, source)
+        prediction_objects.commit_objects(directory, {name: source.stat().st_size}, output, b"")
+    finally:
+        discard_directories_or_warn(directory)
+
+
+def _get_staging_prefix(output: S3Path) -> S3Path:
+    return output.with_name(f".{output.name}.partial")
 
 
 def _check_parts(output: Path) -> bool:

@@ -199,3 +199,55 @@ def test_table_that_hudi_or_paimon_has_continued_is_refused(root, is_delta, name
     path = write_commit(time.time() + 86_400)
     with pytest.raises(InputError, match=f"two histories, of which {path} is later"):
         read_rows(root)
+
+
+def expire_delta_log(root):
+    (table := DeltaTable(root)).optimize.compact()
+    table.create_checkpoint()
+    for version in range(table.version()):
+        (root / "_delta_log" / f"{version:020}.json").unlink()
+
+
+@pytest.mark.parametrize("change", ["rows", "file", "append"])
+def test_maintenance_of_the_stale_delta_log_hides_no_migration(root, change):
+    for start in 0, 10:
+        write_deltalake(root, build_loans(start, start + 10), mode="append")
+    table = mirror_as_iceberg(root)
+    if change == "append":
+        table.append(build_loans(20, 30))
+    else:
+        table.delete("id = 3" if change == "rows" else "id >= 10")
+    wait_for_next_timestamp()
+    expire_delta_log(root)
+    with pytest.raises(InputError, match="two histories"):
+        read_rows(root)
+
+
+def test_delta_table_that_was_created_after_the_last_iceberg_change_is_read(root):
+    create_table(root, 2).delete("id = 3")
+    wait_for_next_timestamp()
+    for start in 0, 10:
+        write_deltalake(root, build_loans(start, start + 10), mode="append")
+    expire_delta_log(root)
+    assert read_ids(root) == list(range(20))
+
+
+@pytest.mark.parametrize("change", ["first", "next", "expiry"])
+def test_mirror_that_is_written_after_a_later_delta_commit_is_ignored(root, change):
+    write_deltalake(root, build_loans(0, 10))
+    table = create_iceberg_table(root, build_loans(0, 9).schema)
+    uris = {*DeltaTable(root).file_uris()}
+    if change != "first":
+        table.add_files([*uris])
+        write_deltalake(root, build_loans(10, 20), mode="append")
+        uris ^= {*DeltaTable(root).file_uris()}
+    if change == "expiry":
+        table.add_files([*uris])
+    wait_for_next_timestamp()
+    DeltaTable(root).delete("id < 5")
+    wait_for_next_timestamp()
+    if change == "expiry":
+        table.maintenance.expire_snapshots().by_id(table.snapshots()[0].snapshot_id).commit()
+    else:
+        table.add_files([*uris])
+    assert read_ids(root) == list(range(5, 10 if change == "first" else 20))

@@ -63,6 +63,13 @@ def read_version(log: DeltaLog, version: int) -> list[DataFile]:
             raise ValueError(message.replace(str(copy), str(log.root))) from None
 
 
+def read_creation_time_ms(log: DeltaLog) -> int:
+    """Return 0 if the table does not record it."""
+    with tempfile.TemporaryDirectory(prefix="exactring-") as name:
+        log.copy_files(log.latest_version, copy := Path(name).resolve())
+        return DeltaTable(copy.as_uri()).metadata().created_time or 0
+
+
 def _replay_copy(log: DeltaLog, version: int, copy: Path) -> Iterator[DataFile]:
     table = DeltaTable(copy.as_uri(), version)
     if features := sorted({*(table.protocol().reader_features or ())} - _READER_FEATURES):

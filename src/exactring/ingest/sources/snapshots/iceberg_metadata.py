@@ -30,7 +30,8 @@ class MetadataFile(NamedTuple):
     table_uuid: str | None
     updated_ms: int
     predecessors: dict[str, int]  # the updated_ms of each, by its name
-    snapshot_ids: set[int]
+    operations: dict[int, str | None]  # by snapshot ID
+    change_times_ms: list[int]  # at which each snapshot became the current one
     properties: dict[str, str]
 
 
@@ -50,7 +51,7 @@ def find_metadata(root: Path, snapshot_id: int | None) -> Path:
     """Return the latest file that has snapshot_id. Without one, the files must be one history."""
     files = read_histories(root)
     if snapshot_id is not None:
-        return next((x for x in files if snapshot_id in x.snapshot_ids), files[0]).path
+        return next((x for x in files if snapshot_id in x.operations), files[0]).path
     latest, *others = _list_heads(files)
     for other in others:
         names = f"{latest.path.name} and {other.path.name}"
@@ -106,7 +107,11 @@ def _read_summary(path: Path, version: _Version) -> MetadataFile:
         metadata.get("table-uuid"),
         metadata.get("last-updated-ms") or 0,
         predecessors,
-        {item["snapshot-id"] for item in metadata.get("snapshots") or ()},
+        {
+            x["snapshot-id"]: (x.get("summary") or {}).get("operation")
+            for x in metadata.get("snapshots") or ()
+        },
+        [item["timestamp-ms"] for item in metadata.get("snapshot-log") or ()],
         metadata.get("properties") or {},
     )
 

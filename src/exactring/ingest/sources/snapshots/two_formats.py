@@ -15,6 +15,8 @@ from exactring.ingest.sources.snapshots.delta_log import read_commit_time_ms
 from exactring.ingest.sources.snapshots.iceberg_metadata import MetadataFile, read_histories
 from exactring.ingest.sources.snapshots.values import DataFile, SnapshotChoice, decode_schema
 
+_MAX_LAG_COUNT = 16  # of the Delta versions that are replayed for a comparison
+
 
 def list_data_files(
     root: Path, choice: SnapshotChoice, warn: Callable[[str], None]
@@ -50,14 +52,24 @@ def _list_iceberg_files(path: Path, choice: SnapshotChoice) -> list[DataFile]:
 
 
 def _is_mirror(metadata: MetadataFile, log: DeltaLog, latest_files: list[DataFile]) -> bool:
+    """Not every version counts: Iceberg may have deleted the files of Delta's last append."""
     versions = range(log.first_version, log.latest_version + 1)
     versions = range(min(log.commits.keys() & versions, default=versions.stop), versions.stop)
-    count = bisect.bisect(
-        versions, metadata.updated_ms, key=lambda version: read_commit_time_ms(log.commits[version])
-    )
-    if versions and count == 0 and versions[0] > 0:
-        return True  # only Delta was written for as long as its log is retained
-    candidates = [*versions[max(0, count - 1) :][:1]]  # current when metadata was written
+
+    def find_index(time_ms: int) -> int:
+        """Return that of the version which was current at time_ms, or -1."""
+        return (
+            bisect.bisect(versions, time_ms, key=lambda x: read_commit_time_ms(log.commits[x])) - 1
+        )
+
+    *earlier_ms, changed_ms = metadata.change_times_ms or [metadata.updated_ms]
+    index, has_only_appends = find_index(changed_ms), {*metadata.operations.values()} <= {"append"}
+    has_expired = bool(versions) and index < 0 < versions[0]
+    if has_expired and delta.read_creation_time_ms(log) > metadata.updated_ms:
+        return True  # it was converted to Delta after its last change
+    # A mirror may lag, but it is not older than what Delta had at the mirror's previous change.
+    first_index = find_index(earlier_ms[-1]) if earlier_ms else 0 if has_only_appends else index
+    candidates = [*versions[max(0, first_index) : max(0, index) + 1][::-1][:_MAX_LAG_COUNT]]
     if (text := metadata.properties.get("delta-version", "")).isdecimal():  # of UniForm
         candidates.insert(0, int(text))
 
@@ -67,8 +79,13 @@ def _is_mirror(metadata: MetadataFile, log: DeltaLog, latest_files: list[DataFil
             if log.first_version <= version < log.latest_version:
                 yield delta.read_version(log, version)
 
-    content = _describe_content(_list_iceberg_files(metadata.path, SnapshotChoice()))
-    return content in map(_describe_content, list_delta_files())
+    names, files = _describe_content(_list_iceberg_files(metadata.path, SnapshotChoice()))
+    if (names, files) in map(_describe_content, list_delta_files()):
+        return True
+    # Without the version that it mirrors: it has only adopted files, and written none below data/.
+    has_own_files = any((log.root / "data").resolve() in path.parents for path in files)
+    is_unchanged = has_only_appends and not has_own_files
+    return has_expired and is_unchanged and names == _describe_content(latest_files[:1])[0]
 
 
 def _describe_content(files: list[DataFile]) -> tuple[set[str], dict[Path, bytes]]:
