@@ -279,3 +279,19 @@ def test_manifest_that_is_filled_with_zeros_from_a_block_on_is_refused(root):
     path.write_bytes(content[: content.index(content[-16:]) + 16].ljust(len(content), b"\0"))
     with pytest.raises(InputError, match="cannot read the Iceberg table"):
         read_rows(root)
+
+
+def test_truncated_replacement_of_a_table_is_refused(root):
+    for start in 0, 10:
+        write_deltalake(root, rows := build_loans(start, start + 10), mode="append")
+    DeltaTable.create(root, rows.schema, mode="overwrite")
+    write_deltalake(root, build_loans(20, 30), mode="append")
+    assert_truncations_refused(root, get_commit_path(root, 2), "no metaData|no remove action")
+
+
+def test_truncated_restoration_of_a_schema_is_refused(root):
+    write_deltalake(root, build_loans(0, 10))
+    rows = build_loans(10, 20).append_column("term", [[36] * 10])
+    write_deltalake(root, rows, mode="append", schema_mode="merge")
+    DeltaTable(root).restore(0)
+    assert_truncations_refused(root, get_commit_path(root, 2), r"02\.json")

@@ -81,7 +81,10 @@ def _replay_copy(log: DeltaLog, version: int, copy: Path) -> Iterator[DataFile]:
         earlier = table if item == version else DeltaTable(copy.as_uri(), item)
         return _read_add_actions(earlier, copy, has_vectors)
 
-    check_log(log, version, copy, read_actions)
+    def read_schema(item: int) -> str:
+        return str(DeltaTable(copy.as_uri(), item).schema().to_json())
+
+    check_log(log, version, copy, read_actions, read_schema)
     actions, root = read_actions(version), log.root
     snapshot = Snapshot("delta", str(root), str(version), None, bytes(fields.serialize()))
     names = {"path", "size_bytes", "deletion_vector"}.intersection(actions.column_names)

@@ -33,16 +33,26 @@ _METRIC_NAMES = {
 }
 _HADOOP_MAGIC = b"crc\0"
 _VECTOR_FIELD = re.compile(rb'"deletionVector"\s*:\s*\{')
+# Not those "AS SELECT": Spark gives that name also to the overwrite of a few partitions.
+_REPLACING_OPERATIONS = "CREATE OR REPLACE TABLE", "REPLACE TABLE"
 _SCHEMA_OPERATIONS = {
     *("ADD COLUMN", "ADD COLUMNS", "CHANGE COLUMN", "CHANGE COLUMNS", "DROP COLUMNS"),
-    *("RENAME COLUMN", "REPLACE COLUMNS", "CREATE OR REPLACE TABLE AS SELECT"),
+    *(
+        "RENAME COLUMN",
+        "REPLACE COLUMNS",
+    ),
+    *_REPLACING_OPERATIONS,
 }
 _OVERWRITE_PARAMETERS = {"mode", "partitionBy", "statsOnLoad"}  # another may limit what it replaces
 _REWRITING_OPERATIONS = "DELETE", "UPDATE", "OPTIMIZE", "REORG"
 
 
 def check_log(
-    log: DeltaLog, version: int, copy: Path, read_actions: Callable[[int], pa.Table]
+    log: DeltaLog,
+    version: int,
+    copy: Path,
+    read_actions: Callable[[int], pa.Table],
+    read_schema: Callable[[int], str],
 ) -> None:
     """Raise ValueError for a truncated file. read_actions returns a version's live add actions.
 
@@ -55,6 +65,7 @@ def check_log(
         if count > 1:
             raise ValueError(f"its log adds {name} {count} times, so a remove action is missing")
     _check_overwrite(commits, read_actions(version))
+    _check_restorations(commits, read_schema)
     for path in list_directory(copy, "[0-9]*.crc"):
         _check_summary(copy / LOG_NAME / path.name, path.read_bytes(), int(path.stem), read_actions)
     if any(path.match("*.checkpoint.*.json") for path in paths):  # a Parquet one has a footer
@@ -138,7 +149,7 @@ def _find_incomplete_operation(actions: list[dict[str, Any]]) -> str | None:
     """Return the action that the commit's operation implies, and that it lacks."""
     operation = _find_commit_info(actions).get("operation")
     kinds = {kind for action in actions for kind, value in action.items() if value}
-    if operation in _SCHEMA_OPERATIONS and kinds == {"commitInfo"}:
+    if operation in _SCHEMA_OPERATIONS and "metaData" not in kinds:
         return f"has no metaData action for its operation {operation}"
     if operation in _REWRITING_OPERATIONS and "add" in kinds and "remove" not in kinds:
         return f"has add actions for its operation {operation}, but no remove action"
@@ -146,33 +157,52 @@ def _find_incomplete_operation(actions: list[dict[str, Any]]) -> str | None:
 
 
 def _check_overwrite(commits: Mapping[int, Path], live_actions: pa.Table) -> None:
-    """An overwrite without a predicate leaves no earlier file in a partition that it writes.
+    """A replacement leaves no earlier file, and a plain overwrite none in a partition it writes.
 
-    Spark's metrics often lack its count of removed files.
+    Their metrics often lack the count of removed files.
     """
-    for path in reversed([*commits.values()]):
+    live_names = [*map(unquote, live_actions["path"].to_pylist())]
+    added_versions: dict[str, int] = {}  # the last, by file name
+    overwrites: list[tuple[Path, object, set[str] | None]] = []  # the last of either kind
+    for version, path in commits.items():
         info = _find_commit_info(actions := _parse_actions(path.read_bytes()))
-        parameters = info.get("operationParameters") or {}
-        is_overwrite = info.get("operation") == "WRITE" and parameters.get("mode") == "Overwrite"
-        if is_overwrite and not parameters.keys() - _OVERWRITE_PARAMETERS:
-            break
-    else:
-        return
-    # It need not remove the files of a concurrent append.
-    if not (
-        isinstance(read_version := info.get("readVersion"), int) and read_version + 1 in commits
-    ):
-        return
-    later_paths = (item for version, item in commits.items() if version > read_version)
-    later_names = _list_added_names(
-        x for item in later_paths for x in _parse_actions(item.read_bytes())
-    )
-    partitions = dict.fromkeys(map(unquote, live_actions["path"].to_pylist()), "")
-    if "partition" in live_actions.column_names:
-        partitions = dict(zip(partitions, map(repr, live_actions["partition"]), strict=True))
-    written = {partitions[name] for name in _list_added_names(actions) & partitions.keys()}
-    for name in (x for x in partitions if x not in later_names and partitions[x] in written):
-        raise _build_commit_error(path, f"overwrites {name}, but has no remove action for it")
+        added_versions |= dict.fromkeys(names := _list_added_names(actions), version)
+        parameters, operation = info.get("operationParameters") or {}, info.get("operation")
+        is_overwrite = operation == "WRITE" and parameters.get("mode") == "Overwrite"
+        if operation in _REPLACING_OPERATIONS:
+            overwrites = [(path, info.get("readVersion", version - 1), None)]
+        elif is_overwrite and not parameters.keys() - _OVERWRITE_PARAMETERS:
+            overwrites = [
+                *(x for x in overwrites if x[2] is None),
+                (path, info.get("readVersion"), names),
+            ]
+    for path, read_version, written_names in overwrites:
+        if not (isinstance(read_version, int) and read_version + 1 in commits):
+            continue
+        partitions = dict.fromkeys(live_names, "")
+        if written_names is not None and "partition" in live_actions.column_names:
+            partitions = dict(zip(live_names, map(repr, live_actions["partition"]), strict=True))
+        written = {""} if written_names is None else {*map(partitions.get, written_names)}
+        for name, partition in partitions.items():
+            # It need not remove the files of a concurrent append.
+            if partition in written and added_versions.get(name, -1) <= read_version:
+                raise _build_commit_error(
+                    path, f"overwrites {name}, but has no remove action for it"
+                )
+
+
+def _check_restorations(commits: Mapping[int, Path], read_schema: Callable[[int], str]) -> None:
+    """Early releases of delta-rs, which end a commit with its commitInfo, restored no schema."""
+    for version, path in commits.items():
+        if b"RESTORE" not in (content := path.read_bytes()):
+            continue
+        info = _find_commit_info((actions := _parse_actions(content))[:1])
+        text = str((info.get("operationParameters") or {}).get("version"))
+        if info.get("operation") != "RESTORE" or any("metaData" in action for action in actions):
+            continue
+        is_replayed = text.isdecimal() and int(text) + 1 in commits
+        if is_replayed and read_schema(int(text)) != read_schema(version):
+            raise _build_commit_error(path, f"has no metaData action to restore version {text}")
 
 
 def _parse_actions(content: bytes) -> list[dict[str, Any]]:
