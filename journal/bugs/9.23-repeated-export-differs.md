@@ -9,3 +9,5 @@
 **Fix.** Both use `find_bundle_problem`, which computes that hash. A bundle records the archives that it lacks as its last event, so each repetition exits with 5 too.
 
 **Tests.** `test_a_repeated_export_accepts_the_bundle_of_an_earlier_release`, `test_a_bundle_that_lacks_an_archive_fails_each_repetition`.
+
+**After the independent test of this fix.** A bundle of an earlier release has no such event. For those, `coordinator --output` takes the expected archives from the bundle's validation results and from the run's backup (`test_an_earlier_bundle_that_lacks_an_archive_is_not_complete`).

@@ -5,13 +5,19 @@ import errno
 import logging
 import sys
 import tempfile
+from contextlib import suppress
 from functools import partial
 from pathlib import Path
 from typing import NamedTuple
 
 import msgspec
 
-from exactring.audit.bundle_check import ExpectedBundle, confirm_bundle, find_bundle_problem
+from exactring.audit.bundle_check import (
+    ExpectedBundle,
+    build_omission_error,
+    confirm_bundle,
+    find_bundle_problem,
+)
 from exactring.audit.export import export_signed_bundle
 from exactring.audit.verify import check_bundle
 from exactring.cluster.coordinator.backup_check import (
@@ -23,7 +29,12 @@ from exactring.cluster.coordinator.backups import get_backup_path
 from exactring.cluster.coordinator.bundle_export import read_bundle_versions
 from exactring.cluster.logs import configure_logging
 from exactring.cluster.processes import exit_with_parent
-from exactring.cluster.settings import BundleOutput, CoordinatorSettings, RunSettings
+from exactring.cluster.settings import (
+    BundleOutput,
+    CoordinatorSettings,
+    RunSettings,
+    list_validation_steps,
+)
 from exactring.cluster.status import Status
 from exactring.cluster.validation_log import decode_results, select_results
 from exactring.datasets.package import hash_package
@@ -172,10 +183,28 @@ def _check_final_bundle(
     if problem:
         raise InputError(f"--output {output.directory} already has a bundle {problem}")
     confirm_bundle(bundle)
+    if steps := _list_unrecorded_omissions(bundle, run):
+        raise build_omission_error(bundle.directory, steps, f"the run has steps {steps}")
     output.verified_versions.clear()
     output.verified_versions.update(versions)
     status = msgspec.structs.replace(bundle.read_full_status(), validation_error=None)
     return FinalBundle(bundle, status)
+
+
+def _list_unrecorded_omissions(bundle: Bundle, run: RunSettings) -> list[int]:
+    """Releases before 0.3.0 did not record which archives a bundle lacks."""
+    summary = bundle.summary
+    if not summary.versions.get("exactring", "").startswith(("0.1.", "0.2.")):
+        return []
+    results = decode_results(b"".join(_describe_backup(bundle).result_lines)).values()
+    steps = {item.step for item in results}.intersection(list_validation_steps(summary.total_steps))
+    if path := get_backup_path(run):
+        manifests = BackupStore(path).read_manifests(summary.step)
+        with suppress(ExactringError, OSError):  # the check of the backup reports it
+            stored = call_with_probes([path], partial(next, manifests, None))
+            if stored and stored.record.public_run_id == summary.run_id:
+                steps.update(item.step for item in stored.record.archives)
+    return sorted(steps.difference(item.step for item in summary.checkpoints))
 
 
 def _build_damage_error(directory: Path, error: MismatchError) -> InputError:

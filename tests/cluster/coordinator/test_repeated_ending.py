@@ -11,7 +11,9 @@ import psutil
 import pytest
 
 from exactring import api
-from exactring.errors import InputError
+from exactring.audit import export
+from exactring.audit.archive_recomputation import ArchiveRecomputer
+from exactring.errors import IncompleteCopyError, InputError
 from tests.support import commands
 from tests.support.backups import flip_bit, train_job
 from tests.support.cluster.job_endings import STEP_COUNT, build_ended_job, copy_outputs, use_prelude
@@ -97,10 +99,10 @@ def test_an_export_of_the_last_step_waits_for_its_validation(original, tmp_path)
         )
         evaluator.suspend()
         wait_for_status(url, lambda status: status.saved_step == STEP_COUNT)
-        export = stack.enter_context(commands.start_command("export", url, "--output", bundle))
+        exporter = stack.enter_context(commands.start_command("export", url, "--output", bundle))
         wait_until(lambda: list(tmp_path.glob("*bundle*/model.safetensors")), COMMAND_TIMEOUT_S)
         evaluator.resume()
-        assert export.wait(COMMAND_TIMEOUT_S) == 0
+        assert exporter.wait(COMMAND_TIMEOUT_S) == 0
     assert run_json_command("status", bundle)["best_step"] == original.best_step
 
 
@@ -127,11 +129,14 @@ def test_a_bundle_that_lacks_an_archive_fails_each_repetition(tmp_path):
 
 
 def test_a_repeated_export_syncs_the_bundle_that_it_finds(ended, monkeypatch):
-    synced = set()
+    synced, written = set(), set()
     monkeypatch.setattr(os, "fsync", lambda item: synced.add(os.fstat(item).st_ino))
+    monkeypatch.setattr(os, "utime", lambda item, **_: written.add(os.fstat(item).st_ino))
     api.export(ended.run, ended.bundle)
     paths = ended.bundle.parent, ended.bundle, *ended.bundle.rglob("*")
     assert [path for path in paths if path.stat().st_ino not in synced] == []
+    # An earlier fsync may have failed, and the next one reports nothing without a new write.
+    assert {path.stat().st_ino for path in paths if path.is_dir()} <= written
 
 
 @pytest.mark.parametrize("name", ["bundle", "backup"])
@@ -376,3 +381,18 @@ BundleExporter.confirm_bundle = wait_for_signal
         machines = [start_machine(stack, url, tmp_path / x, "--exit-when-done") for x in "ab"]
         assert coordinator.wait(COMMAND_TIMEOUT_S) == 0
         wait_until(lambda: [machine.poll() for machine in machines] == [0, 0])
+
+
+def test_an_earlier_bundle_that_lacks_an_archive_is_not_complete(ended, monkeypatch):
+    def fail_recomputation(*_):
+        raise InputError("the dataset is gone")
+
+    monkeypatch.setattr(ArchiveRecomputer, "compute_archive", fail_recomputation)
+    monkeypatch.setattr(export, "VERSION", "0.2.0")
+    monkeypatch.setattr(export, "encode_omission", lambda *_: b"")
+    monkeypatch.setattr(export, "find_bundle_problem", lambda *_: None)
+    shutil.rmtree(ended.backup / f"checkpoints/step-{ended.best_step:09d}")
+    shutil.rmtree(ended.bundle)
+    with pytest.raises(IncompleteCopyError):
+        api.export(ended.backup, ended.bundle)
+    assert f"has steps [{ended.best_step}]" in repeat_command(ended, exit_code=5).stderr
