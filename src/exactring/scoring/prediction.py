@@ -209,7 +209,7 @@ def evaluate_model(
             )
             with nullcontext(engine) if engine else LocalEngine() as planner:
                 row_filter = build_row_filter(
-                    plan, model.encoder.key_names, filters, rows, planner, _logger.warning
+                    plan, model.encoder.key_columns, filters, rows, planner, _logger.warning
                 )
             models = [(item, x._replace(row_filter=row_filter)) for item, x in models]
         if engine is None:

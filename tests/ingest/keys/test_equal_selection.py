@@ -260,3 +260,76 @@ def test_lift_of_an_absent_variant_is_reported(preparer):
     prepare_week(preparer, keys, "L1007")
     assert prepare_week(preparer, keys, lifted_exclusions=["id=l1007"]) == [7]
     assert "includes no record" in str(preparer.result.warnings)
+
+
+@pytest.mark.parametrize("roles", [{"keys": ["id"]}, {"ignore": ["id"]}])
+def test_amount_stays_excluded_in_another_spelling_of_its_currency(preparer, roles):
+    amounts = [f"${number}.50" for number in NUMBERS]
+    prepare_week(preparer, [["$999", *amounts]], "1007.5", "999", **roles)
+    parent, respelled = preparer.output, [item.replace("$", "USD ") for item in amounts]
+    assert prepare_week(preparer, [["$999", *respelled]], **roles) == [0, 8]
+    with pytest.raises(InputError, match="'USD 999'"):
+        prepare_week(preparer, [["USD 999", *respelled]], preprocessing=parent, **roles)
+
+
+@pytest.mark.parametrize(
+    ("version", "first", "later"),
+    [(6, "", "USD {}"), (6, "", "USD {}.50"), (5, "EUR -{}.50", "EUR -{}.50")],
+)
+def test_range_of_amounts_carries_over(preparer, version, first, later):
+    ends = (None, "-1598") if "-" in later else ("1598",)
+    options = {"excluded_filters": [exclude_range("id", *ends)], "ignore": ["id"]}
+    dialect = Dialect(reader_version=version)
+    prepare_week(preparer, [[*map(first.format, NUMBERS)]], dialect=dialect, **options)
+    assert prepare_week(preparer, [[*map(later.format, NUMBERS)]], ignore=["id"]) == [598, 599]
+
+
+def test_amounts_of_two_currencies_carry_over_from_reader_5(preparer):
+    amounts = [[f"{('USD', 'EUR')[number % 2]} {number}.25" for number in NUMBERS]]
+    prepare_week(preparer, amounts, "EUR 1007.25", ignore=["id"], dialect=Dialect(reader_version=5))
+    assert prepare_week(preparer, amounts, ignore=["id"]) == [7]
+
+
+def test_code_of_reader_5_stays_excluded_after_a_week_without_codes(preparer):
+    keys = [*NUMBERS, *(f"CAD-{number}" for number in range(5000, 5060))]
+    prepare_week(preparer, [keys], "CAD-5007", dialect=Dialect(reader_version=5))
+    prepare_week(preparer, [range(1600, 1650)])
+    assert prepare_week(preparer, [keys]) == [607]
+
+
+def test_lift_of_a_month_takes_its_own_days_only(preparer):
+    days = [[f"2020-{month:02}-{day:02}" for month in (3, 4) for day in range(1, 21)]]
+    lifts = {"lifted_exclusions": ["id=2020-03"]}
+    prepare_week(preparer, days, "2020Q1", "2020-03-15")
+    assert prepare_week(preparer, days, **lifts) == [14]
+    with pytest.raises(InputError, match="matches no exclusion"):
+        prepare_week(preparer, days, **lifts)
+    prepare_week(preparer, days, "2020-03", preprocessing=None, dialect=Dialect(reader_version=5))
+    prepare_week(preparer, days, "2020-03")
+    assert prepare_week(preparer, days, **lifts) == []
+
+
+@pytest.mark.parametrize(
+    ("roles", "keys", "value", "later_keys", "expected_count"),
+    [
+        ({"keys": ["id"]}, ["7", "8", "9"], "7", ["7", "007", "8", "9"], 2),
+        ({}, ["7", "007", "8", "9"], "007", ["7", "007", "8", "9"], 3),
+    ],
+)
+def test_evaluate_reads_padding_as_the_model_did(
+    preparer, roles, keys, value, later_keys, expected_count
+):
+    options = {"excluded_filters": [exclude_values("id", value)]}
+    preparer.prepare_inputs(write_keys(preparer, keys * 20), ignore=["row"], **roles, **options)
+    model = api.load_model(train_bundle(preparer.output))
+    metrics = model.evaluate(write_keys(preparer, later_keys * 15), **options).metrics
+    assert metrics.row_count == 15 * expected_count
+
+
+@pytest.mark.xfail(strict=True, raises=InputError, reason="the bundle has the digest of -1007")
+def test_warm_start_accepts_a_restated_code_of_reader_5(preparer):
+    keys = [[f"CAD-{number}" for number in NUMBERS]]
+    prepare_week(preparer, keys, dialect=Dialect(reader_version=5))
+    bundle = train_bundle(preparer.output, 'column = "id"\nvalues = ["CAD-1007"]')
+    prepare_week(preparer, keys, "CAD-1007")
+    plan_warm_start(preparer.output, bundle)

@@ -220,6 +220,9 @@ class KeyComparison:
     def _has_amounts(self) -> bool:
         """They have no shape, and their canonical form is exact."""
         column = self._column
+        patterns = {decode_shape(code)[0] for code in self._total.shapes} - self._patterns
+        if any("A" in item for item in patterns):  # such as USD 1007 after $1007
+            return False
         has_only_ranges = not (self._is_key or column.carried or column.given)
         return column.kind == "number" and (
             has_only_ranges or any("." in x for x in self._patterns)

@@ -96,8 +96,8 @@ class CarriedColumn:
         key = keys.keys[0].as_py() or ""
         if is_integer := self.has_integers and bool(re.fullmatch("[0-9]+", key)):
             rows = sort_rows(rows, *map(self._list_form_rows, rows[:1]))
-        elif reading.kind == "date" and not self._contains_rows(rows).any():
-            rows = sort_rows(*map(self._list_form_rows, rows))  # of other periods with those days
+        elif reading.kind == "date":
+            rows = self._list_date_rows(rows)
         if self.stored.is_converted and reading.kind != "date":
             digests = digest_texts(reading.name, written)
             own = np.vstack([digests, digest_texts(reading.name, list_folded_forms(written)[0])])
@@ -119,6 +119,15 @@ class CarriedColumn:
         if is_variant:
             self.distinct = sort_rows(self.distinct, digest_texts(reading.name, keys.keys))
         return was_excluded or is_variant
+
+    def _list_date_rows(self, rows: Rows) -> Rows:
+        """rows are those of a day or a period. A day that was excluded separately stays."""
+        days = sort_rows(build_rows(rows, rows, False))
+        if not self._contains_rows(rows).any():  # it may be a part of a longer period
+            rows = sort_rows(*map(self._list_form_rows, rows))
+            rows = rows[~contains_rows(days, rows)]
+        # Reader version 5 stored a period as its single days.
+        return sort_rows(rows, days) if self._contains_rows(days).all() else rows
 
     def _list_form_rows(self, digest: Rows) -> Rows:
         """Return the rows of all values with the form of digest, which is one row."""

@@ -303,12 +303,17 @@ def _plan_column(
     job_rows = kept.job_rows[~contains_rows(kept.table, kept.job_rows)]
     if len(job_rows) > 0 or len(kept.lifted_rows) > 0:
         table = store_table(directory, merge_rows(kept.table, job_rows, kept.lifted_rows))
+    # A later week may have the first values, or the codes of an earlier reader's exclusions.
+    has_earlier_values = stored.kind == "number" and bool(table)
+    is_undecided = (kind, stored.currency, currency) == ("number", None, "") and (
+        has_earlier_values or not plan.key_readings[name].has_values
+    )
     has_job_ranges = any(describe_range(x) not in stored.selected_counts for x in kept.ranges)
     has_padded_keys = stored.type == "integer" and len(kept.distinct) > 0
     stored = replace(
         stored,
         type="text" if has_padded_keys else stored.type,
-        currency=currency,
+        currency=None if is_undecided else currency,
         selected_counts=_add_job_counts(stored, exclusions.items),
         value_sample=kept.sample.tobytes(),
     )
@@ -379,7 +384,8 @@ def _has_amount_profile(plan: ReadPlan, stored: StoredKeyColumn) -> bool:
     # Without negative numbers, no earlier dataset had CAD-12300, and it may be a changed key.
     if cells.has_signs:
         return any(item.startswith("-") for item in patterns)
-    return "9" in patterns and patterns.isdisjoint({"A9", "9A"})
+    numbers = {item for item in patterns if "9" in item}
+    return bool(numbers) and not any("A" in item for item in numbers)
 
 
 def _refuse_inverted_ranges(options: PrepareOptions, ranges: Sequence[StoredExclusion]) -> None:

@@ -2,20 +2,30 @@
 
 import dataclasses
 import functools
+import re
 import tempfile
-from collections.abc import Collection, Sequence
+from collections.abc import Sequence
 from pathlib import Path
 from typing import NamedTuple
 
 import numpy as np
 from msgspec.structs import replace
 
+from exactring.datasets.manifest import KeyColumn
+from exactring.datasets.stored_exclusions import StoredExclusions
+from exactring.datasets.stored_keys import StoredKeyColumn
 from exactring.engines.engine import Engine, map_chunks
 from exactring.ingest.keys.accounting import account_exclusions
 from exactring.ingest.keys.digest_tables import DigestTable
 from exactring.ingest.keys.evidence import KeyEvidence
 from exactring.ingest.keys.evidence import merge_evidence as merge_key_evidence
-from exactring.ingest.keys.plan import KeyPlan, plan_keys, resolve_key_plan
+from exactring.ingest.keys.plan import (
+    CarriedExclusions,
+    KeyPlan,
+    adopt_stored_keys,
+    plan_keys,
+    resolve_key_plan,
+)
 from exactring.ingest.keys.selection import match_included_rows, select_rows
 from exactring.ingest.options import ColumnFilter, PrepareOptions, normalize_name
 from exactring.ingest.plan.draft import draft_plan
@@ -44,35 +54,53 @@ class RowFilter(NamedTuple):
 
 def build_row_filter(
     plan: ReadPlan,
-    key_names: Collection[str],
+    key_columns: Sequence[KeyColumn],
     excluded_filters: Sequence[ColumnFilter],
     excluded_rows: Sequence[tuple[int, int]],
     engine: Engine,
     warn: Warn,
 ) -> RowFilter:
-    """plan is that of plan_input, with a label, and key_names are the model's key columns.
+    """plan is that of plan_input, with a label, and key_columns are those of the model.
 
     With excluded_filters, this reads the input until its evidence confirms the plans.
     """
     assert plan.label is not None
     options = PrepareOptions(
         label=plan.label,
-        keys=sorted({normalize_name(item.column) for item in excluded_filters} & {*key_names}),
+        keys=sorted(
+            {normalize_name(item.column) for item in excluded_filters}
+            & {item.name for item in key_columns}
+        ),
         excluded_filters=excluded_filters,
         excluded_rows=excluded_rows,
         preprocessing=Path(),  # so that plan.stored gives the features; it is not read
     )
     settings = plan.dialect, plan.rules, engine
     read_plan = draft_plan(plan.sources, options, *settings, lambda _: None, stored=plan.stored)
+    integer_columns = tuple(
+        StoredKeyColumn(name=item.name, kind="number", type="integer")
+        for item in key_columns
+        if item.type == "integer"
+    )
+    carried = CarriedExclusions(StoredExclusions(columns=integer_columns), Path())
+    # A feature may be numeric only because `prepare` excluded its one code like 007.
+    padded_names = {
+        normalize_name(item.column)
+        for item in excluded_filters
+        if any(re.fullmatch(r"\s*0[0-9]+\s*", value) for value in item.values or ())
+    }
+    inferred = frozenset(x for x in padded_names if read_plan.feature_kinds.get(x) == "number")
+    read_plan = replace(read_plan, roles=replace(read_plan.roles, inferred=inferred))
+    read_plan = adopt_stored_keys(read_plan, options, carried)
     with tempfile.TemporaryDirectory(prefix="exactring-") as name:
-        key_plan = plan_keys(read_plan, options, None, directory := Path(name))
+        key_plan = plan_keys(read_plan, options, carried, directory := Path(name))
         while excluded_filters:
             scanned, inlined = read_plan, _inline_tables(key_plan)
             tasks = ((scanned, inlined, index) for index in range(len(scanned.splits)))
             read_evidence, evidence = zip(*engine.map_tasks(_scan_split, tasks), strict=True)
             select = functools.partial(match_included_rows, inlined, scanned.rules)
             read_plan = resolve_selection_plan(scanned, read_evidence, select, engine)
-            key_plan = resolve_key_plan(key_plan, read_plan, options, None, directory, evidence)
+            key_plan = resolve_key_plan(key_plan, read_plan, options, carried, directory, evidence)
             if has_same_readings(scanned, read_plan) and _inline_tables(key_plan) == inlined:
                 _report_exclusions(key_plan, read_plan, options, evidence, warn)
                 break

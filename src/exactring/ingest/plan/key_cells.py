@@ -102,6 +102,7 @@ def infer_key_reading(plan: ReadPlan, name: str, sampled_texts: Collection[str])
     return KeyReading(
         kind=kind,
         currency=currency,
+        has_values=any(text != "0" for text in sampled_texts),
         has_texts=not is_amount.all(),
         has_padded_codes=profiles.has_integer_codes(name),
         has_codes=has_codes,

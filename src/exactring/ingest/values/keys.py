@@ -25,6 +25,7 @@ from exactring.ingest.values.notation import (
     CURRENCY,
     CURRENCY_CODE,
     GROUP_SPACES,
+    HYPHENATED_CODE,
     FixedNotation,
     build_ambiguous_pattern,
 )
@@ -119,9 +120,12 @@ def match_currency_codes(currencies: pa.Array) -> Mask:
 def match_other_currencies(amounts: pa.Array, expected: str) -> Mask:
     """Return which of amounts are codes in a column whose StoredKeyColumn.currency is expected."""
     currencies = extract_currencies(amounts)
-    if not expected:
-        return match_currency_codes(currencies)
-    return convert_to_mask(pc.not_equal(currencies, expected))
+    is_other = match_currency_codes(currencies)
+    if expected:
+        is_other = convert_to_mask(pc.not_equal(currencies, expected))
+    # USD 1007.50 is an amount in any column, unlike USD 1007 and USD-1007.01.
+    has_mark = match_pattern(amounts, r"\d[.,]\d") & ~match_pattern(amounts, HYPHENATED_CODE)
+    return is_other & ~has_mark
 
 
 def encode_named_keys(column: Column) -> CellKeys:

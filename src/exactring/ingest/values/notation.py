@@ -24,7 +24,9 @@ CURRENCY_CODE = (
 )
 CURRENCY = rf"[A-Z]{{0,2}}{CURRENCY_SIGN}|{CURRENCY_CODE}"
 # An identifier like CAD-12300, or else a negative amount.
-HYPHENATED_CODE = rf"^(?:(?:{CURRENCY_CODE}) ?- ?\d[\d.]*|\d[\d.]* ?- ?(?:{CURRENCY_CODE}))$"
+HYPHENATED_CODE = (
+    rf"^(?:(?:{CURRENCY_CODE})(?:-| - )\d[\d.]*|\d[\d.]*(?:-| - )(?:{CURRENCY_CODE}))$"
+)
 GROUP_SPACES = r" '\x{2019}\x{a0}\x{2009}\x{202f}"
 AFFIX = rf"(?:[-+\x{{2212}}()%\s\x{{a0}}\x{{202f}}]|{CURRENCY})*"
 LAKH_INTEGER = r"[1-9]\d?(?:,\d\d)+,\d{3}"  # Indian grouping, as in 12,34,567
