@@ -12,7 +12,6 @@ import pytest
 from exactring.cluster.network.certificates import create_credentials
 from exactring.cluster.network.credentials import load_tls_contexts
 from exactring.step.codec.packing import pack_values, unpack_values
-from exactring.step.executor import _DELIVERY_KINDS
 from exactring.step.rows import routes as sparse_routes
 from exactring.transport import link_io
 from exactring.transport.endpoint import make_generation_key
@@ -31,6 +30,7 @@ from tests.support.waiting import wait_until
 
 JOB = build_job(hidden_sizes=(300, 40), categorical_cardinalities=(50, 30_000))
 MACHINES = ["cc", "c", "c", "h"]
+DELIVERY_KINDS = Kind.DENSE_DIFFERENCES, Kind.SPARSE_RETURN
 
 
 @pytest.fixture
@@ -122,7 +122,7 @@ def test_an_abort_at_every_frame_is_recovered(cluster, expected_digest):
         # The summary does not wait for the delivery of new weights, so a third worker can finish.
         other_ranks = {worker.rank for worker in cluster.workers} - {target.rank, key.peer}
         run_failing_step(
-            cluster, other_ranks if key.kind in _DELIVERY_KINDS else (), expected_digest
+            cluster, other_ranks if key.kind in DELIVERY_KINDS else (), expected_digest
         )
         restart_step(cluster)
     check_recovery(cluster, expected_digest)
