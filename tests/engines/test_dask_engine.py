@@ -10,6 +10,7 @@ from unittest.mock import Mock
 
 import numpy as np
 import pytest
+from distributed.core import Status
 
 import exactring
 from exactring.engines import dask_engine, dask_stage
@@ -156,8 +157,12 @@ def test_late_task_gets_a_copy_before_any_timeout(tmp_path, monkeypatch):
 
 def test_few_tasks_go_to_distinct_fast_hosts():
     processing = {f"tcp://10.0.0.{host}:{port}": () for host in range(6) for port in range(4)}
-    states = {address: (1, address != "tcp://10.0.0.5:0", False, []) for address in processing}
-    client = Mock(sync=lambda *_, **__: states)
+    workers = {
+        address: Mock(status=Status.running, last_seen=math.inf, nthreads=1, processing=tasks)
+        for address, tasks in (processing | {"tcp://10.0.0.5:0": ("busy",)}).items()
+    }
+    client = Mock(sync=lambda call, **_: call())
+    client.run_on_scheduler = lambda function, *x: function(*x, Mock(workers=workers))
     client.map.side_effect = lambda _, calls, **options: [Mock() for _ in calls]
     counts = Counter({f"10.0.0.{host}": host for host in range(6)})
     dask_stage.Stage(client, Mock(), "fit", [b""] * 4, len(processing), counts).start_tasks()

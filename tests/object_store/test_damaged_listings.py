@@ -32,14 +32,25 @@ def upload_delta_table(server, root):
     return upload_files(server, root)
 
 
-def damage_listing(server, damaged_index, old, new):
-    counter = itertools.count()
+def assert_rows_after_each_damage(server, url, root, old, new):
+    """Damage each listing that has old in turn. Without new, it becomes a gateway's page."""
 
-    def alter_body(content):
-        is_damaged = old in content and next(counter) == damaged_index
-        return content.replace(old, new, 1) if is_damaged else content
+    def read_after_damage(damaged_index):
+        counter = itertools.count()
 
-    server.inject_fault = lambda request: alter_body if request.kind == "LIST" else None
+        def alter_body(content):
+            if old not in content or next(counter) != damaged_index:
+                return content
+            return content.replace(old, new, 1) if new else page.ljust(len(content))
+
+        server.inject_fault = lambda request: alter_body if request.kind == "LIST" else None
+        assert read_rows(url) == read_rows(root), damaged_index
+        return next(counter)
+
+    page, listing_count = b"<html>Down for maintenance</html>", read_after_damage(None)
+    assert listing_count > 0
+    for damaged_index in range(listing_count):
+        assert read_after_damage(damaged_index) > damaged_index
 
 
 @pytest.mark.parametrize("field", ["directory", "name", "size"])
@@ -53,16 +64,16 @@ def test_damaged_listing_of_a_directory_drops_no_row(server, root, field):
         "name": ("/1.csv", "/..csv"),
         "size": (f">{size}<", f">{size - 1000}<"),
     }[field]
-    for damaged_index in range(3):
-        damage_listing(server, damaged_index, old.encode(), new.encode())
-        assert read_rows(url) == read_rows(root)
+    assert_rows_after_each_damage(server, url, root, old.encode(), new.encode())
 
 
-def test_damaged_listing_of_a_delta_log_gives_no_earlier_version(server, root):
-    url = upload_delta_table(server, root)
-    for damaged_index in range(5):
-        damage_listing(server, damaged_index, b"00001.json", b"00001.jsoo")
-        assert read_rows(url) == read_rows(root)
+@pytest.mark.parametrize("new", [b"00001.jsoo", None], ids=["flipped_bit", "gateway_page"])
+def test_damaged_listing_of_a_delta_log_gives_no_earlier_version(server, root, monkeypatch, new):
+    if new is None:  # the last commit is then on the second page
+        monkeypatch.setattr("exactring.object_store.operations._PAGE_SIZE", 1)
+    assert_rows_after_each_damage(
+        server, upload_delta_table(server, root), root, b"00001.json", new
+    )
 
 
 def test_listing_has_each_object_that_exists_while_another_keeps_changing(server, root):
