@@ -1,4 +1,4 @@
-# Seven faults in the first version of reader 6
+# Faults in the first version of reader 6
 
 **Found by** the independent test of the fixes to exclusions, before their release.
 
@@ -6,6 +6,7 @@
 |---|---|---|
 | After `$1007.50` became `USD 1007.50`, the excluded record returned with exit code 0 | Another currency made the cell text, and amounts skip the check of shapes | A number with a mark and no hyphen is an amount in any currency. A new shape with letters is checked among amounts too |
 | A range on amounts was refused after an empty first week, for `EUR -12.50`, and with two currencies | The currency was stored without evidence; a space and a minus sign counted as a hyphen; only a profile of integers was dropped | Each is corrected |
+| A feature of `USD -1001.50` became categorical | That space and minus sign | The same correction |
 | A week without codes lost the chance to convert `CAD-5007` of reader 5 | It stored a currency | A column with such earlier values stays undecided |
 | `evaluate` kept `00001007` beside an excluded integer key 1007 | It did not know the model's key type | It takes the type from the manifest |
 | `evaluate` dropped `7` for `007` in a feature that was numeric only without `007` | A stored feature counted as amounts | For a padded value, all cells decide, as for an inferred feature. A model does not say whether `--numeric` declared it, so `evaluate` keeps that `7` where `prepare --numeric` excludes it |
@@ -14,6 +15,6 @@
 
 **Not fixed.** A warm start refuses a dataset that restates `CAD-1007` of a job of reader 5 without being prepared from its bundle. The bundle has only the digest of -1007. Preparing from the bundle works, as the error says.
 
-**Tests.** The last seven of `tests/ingest/keys/test_equal_selection.py`.
+**Tests.** The last nine of `tests/ingest/keys/test_equal_selection.py`.
 
 **Cost.** None measured.

@@ -326,6 +326,21 @@ def test_evaluate_reads_padding_as_the_model_did(
     assert metrics.row_count == 15 * expected_count
 
 
+def test_rebuild_has_the_date_order_that_only_excluded_keys_showed(preparer, tmp_path):
+    source = write_keys(
+        preparer, ["31/12/2099", *(f"01/{month:02}/2020" for month in range(1, 13))]
+    )
+    filters = [exclude_values("id", "2099-12-31")]
+    result = preparer.prepare_inputs(source, excluded_filters=filters, **ROLES)
+    rebuild_dataset(train_bundle(preparer.output), source, tmp_path / "rebuilt")
+    assert read_manifest(tmp_path / "rebuilt") == result.manifest
+
+
+def test_negative_amounts_after_their_currency_are_a_numeric_feature(preparer):
+    source = write_keys(preparer, ["0.00", *map("USD -{}.50".format, NUMBERS)])
+    assert not preparer.prepare_inputs(source).manifest.preprocessing.categorical_columns
+
+
 @pytest.mark.xfail(strict=True, raises=InputError, reason="the bundle has the digest of -1007")
 def test_warm_start_accepts_a_restated_code_of_reader_5(preparer):
     keys = [[f"CAD-{number}" for number in NUMBERS]]

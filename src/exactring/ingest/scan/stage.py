@@ -6,6 +6,9 @@ from contextlib import closing
 from pathlib import Path
 from typing import NamedTuple, TypeVar
 
+from msgspec.structs import replace
+
+from exactring.datasets.stored_schema import read_schema
 from exactring.engines.phases import start_phase
 from exactring.engines.task_runner import Completed, Task, TaskRunner
 from exactring.errors import InputError
@@ -71,6 +74,8 @@ def scan_input(
 ) -> ScannedInput:
     """Raises InputError with all problems of the rows. A revision repeats only what it affects."""
     start_phase("exclusions")
+    if locator and carried and not parent:
+        draft = _adopt_key_orders(draft, carried.directory)
     read_plan = adopt_stored_keys(draft, options, carried)
     key_plan = plan_keys(read_plan, options, carried, scratch_directory)
     uncertain_names, scans = list[str](), list[Scan]()
@@ -130,6 +135,19 @@ def list_refused_sentinels(
         if refuses_sentinels(name, sentinels, options.numeric, plan.read_plan.rules):
             refused.setdefault(name, []).append(sentinels)
     return refused
+
+
+def _adopt_key_orders(draft: ReadPlan, directory: Path) -> ReadPlan:
+    """A rebuild skips the excluded cells, which alone may show a key's order of day and month."""
+    try:
+        schema = read_schema(directory)
+    except InputError as error:
+        if isinstance(error.__cause__, OSError):
+            raise
+        return draft  # compare_sidecars reports the invalid file
+    names = (draft.roles.keys - schema.feature_kinds.keys()) & schema.date_orders.keys()
+    orders = {name: schema.date_orders[name] for name in sorted(names)}
+    return replace(draft, stored=replace(draft.stored, date_orders=orders))
 
 
 def _plan_labels(
