@@ -167,8 +167,9 @@ def test_all_voters_are_lost_during_training_and_the_store_is_not(create_scenari
     (cluster.get_directory("coordinator-0") / "history/state.json").unlink()
     cluster.start_hosts("coordinator-0")
     cluster.wait_for_status(state="paused", step=None)
-    if remedy == "retire":
-        cluster.run_product("retire", cluster.urls, *voters)
-    else:
+    if remedy == "empty-disks":  # their names are no proof that no other coordinator has led
         cluster.start_hosts(*voters)
+        cluster.wait_for_status(lambda status: "withheld" in (status["reason"] or ""), step=None)
+        cluster.assert_no_progress()
+    cluster.run_product("retire", cluster.urls, *voters)
     cluster.finish()
