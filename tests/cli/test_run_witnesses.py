@@ -5,7 +5,7 @@ import shutil
 import pytest
 
 from exactring.storage.directories.stored_runs import describe_runs
-from tests.support.cli.run_switching import TIMEOUT_S
+from tests.support.cli.run_switching import TIMEOUT_S, format_exclusion
 from tests.support.cli.run_switching import weeks as weeks
 from tests.support.commands import (
     ENDLESS_STEP_COUNT,
@@ -13,6 +13,7 @@ from tests.support.commands import (
     list_events,
     run_command,
     run_json_command,
+    wait_for_progress,
     wait_for_status,
     write_job_file,
 )
@@ -119,3 +120,15 @@ def test_waiting_coordinator_begins_no_run_beside_a_later_bundle(tmp_path, weeks
         weeks.start_machines()
         assert coordinator.wait(TIMEOUT_S) == 1
     assert not list_events(tmp_path / "waiting", "leader_elected")
+
+
+def test_coordinator_without_proof_exits_after_an_edit_of_its_job_file(tmp_path, weeks):
+    job = write_job_file(tmp_path / "job.toml", ENDLESS_STEP_COUNT)
+    machines = weeks.start_machines()
+    with weeks.start_week(job, "run", "--failure-timeout", 2, "--retire-after", 2) as coordinator:
+        wait_for_status(weeks.url, lambda status: status.saved_step)
+        job.write_text(job.read_text() + format_exclusion(ENDLESS_STEP_COUNT - 1))
+        wait_for_progress(weeks.url)
+        kill_processes(machines)
+        weeks.start_machines(names="cd")
+        assert coordinator.wait(TIMEOUT_S) == 1

@@ -183,6 +183,14 @@ def test_leader_without_proof_publishes_no_revision_that_another_has_replaced():
     world.clock.run_until(world.clock.now_s + 300, lambda: world.final_status)
 
 
+def test_loss_before_the_first_backup_withholds_no_step():
+    world = create_small_world(3, LONG_STEP_COUNT, retire_after_s=RETIRE_AFTER_S, has_backup=True)
+    wait_for_read(world, 20)
+    replace_machines(world, list_voters(world), keeps_names=False)
+    wait_for_read(world, 100)
+    assert not any(record.unconfirmed for record in world.proposals)
+
+
 def skip_two_voters(world, names):
     kill_machines(world, names[:2])
     world.add_machine()

@@ -3,6 +3,7 @@
 import asyncio
 import time
 from collections.abc import Callable
+from contextlib import suppress
 from functools import partial
 from pathlib import Path
 from typing import TypeVar
@@ -19,7 +20,7 @@ from exactring.storage.backups.store import BackupStore
 from exactring.storage.backups.voter_records import VoterRecords
 from exactring.storage.commit_record import CommitRecord, History
 from exactring.system.background import start_daemon_call
-from exactring.system.files import find_file
+from exactring.system.files import find_file, hash_file
 
 FIRST_READ_TIMEOUT_S = 2.0  # half of the lease; the term then starts, and the read goes on
 READ_TIMEOUT_S = 120.0  # a network file system can block a call indefinitely
@@ -36,6 +37,7 @@ class WitnessReader:
         # `train` has all disks, so it needs no witness.
         self._backup_path = None if run.expected_machines else get_backup_path(run)
         self._output_path = output.directory if output and not output.is_written else None
+        self._job_path = None if run.expected_ledger else settings.job_path  # no bundle or backup
         self.evidence = RunEvidence(
             has_backup=self._backup_path is not None,
             resumes_backup=run.resumed_backup is not None
@@ -54,7 +56,26 @@ class WitnessReader:
         calls = [self._check_output(self._output_path)] if self._output_path else []
         if path := self._backup_path:
             calls += self._serve_records(path, get_leader), self._serve_history(path)
+        if self._job_path:
+            calls.append(self._watch_job_file(self._job_path, get_leader))
         await asyncio.gather(*calls)
+
+    async def _watch_job_file(self, path: Path, get_leader: Callable[[], Leader | None]) -> None:
+        """The skipped voters may have published an edit, of which the file is the only witness."""
+        first_hash = None
+        while True:
+            publisher = leader.publisher if (leader := get_leader()) else None
+            is_withheld = publisher and publisher.latest and publisher.latest.record.unconfirmed
+            if first_hash is None or is_withheld:
+                with suppress(OSError, ExactringError):
+                    file_hash = await _call_in_thread(partial(hash_file, path))
+                    if file_hash != (first_hash := first_hash or file_hash):
+                        break
+            await asyncio.sleep(RETRY_INTERVAL_S)
+        raise ExactringError(
+            f"{path} has changed since this coordinator started, and another one may have "
+            "published that edit; repeat the command"
+        )
 
     async def _check_output(self, directory: Path) -> None:
         """A bundle stays unknown. A leader that waits for it exits, so the next start checks it."""

@@ -18,8 +18,8 @@ class BackupFence:
         self._head_order = get_confirmed_order(head.record) if head else (0, 0)
         self._known_records = self._evidence.list_backup_records()
         self._own_memberships: set[Membership] = set()
-        last = max(self._known_records, key=lambda record: record.order, default=None)
-        self._recorded_members = last.members if last else None
+        records = (record for record in self._known_records if record.run_id == run_id)
+        self._recorded = max(records, key=lambda record: record.order, default=None)
         self._is_required = self._is_write_requested = False
         self._requested_order: tuple[int, int] | None = None
         self._requested_at_s = math.inf
@@ -47,19 +47,21 @@ class BackupFence:
                 self._is_write_requested = True
                 self._evidence.request_backup_read(record)
                 return False
-            self._is_required, self._recorded_members = False, record.members
+            self._is_required, self._recorded = False, record
         self._requested_at_s = math.inf
         return not self.resign_if_replaced()
 
     def record_voters(self, published: CommitRecord) -> None:
-        """Tell the backup of any other change of voters too, without waiting for it.
+        """Tell the backup of a new run, an edit and any other change of voters, without waiting.
 
         It then reveals a store and a voter's disk that are both restored from snapshots.
         """
+        last = self._recorded
+        if last and (last.members, last.job_hashes) == (published.members, published.job_hashes):
+            return
         if self._evidence.has_backup and not (published.unconfirmed or self._is_required):
-            if self._recorded_members not in (None, published.members):
-                self._evidence.request_backup_read(published)
-            self._recorded_members = published.members
+            self._recorded = published
+            self._evidence.request_backup_read(published)
 
     def resign_if_replaced(self) -> bool:
         """Resign and return True, if the backup has a new record of another leader."""
