@@ -5,5 +5,6 @@
 **Cause.** `--output` was read only at the start of the process.
 
 **Fix.** A leader without a stored record reads both witnesses again once its machines suffice. If it then finds a bundle, it exits with 1, and the repeated command checks that bundle.
+The first version waited for that second read without a limit, so a mount that hung after the start kept the job from training. Now the first read of the term counts after one failure timeout.
 
 **Test.** `test_waiting_coordinator_begins_no_run_beside_a_later_bundle`. **Cost.** One more read before such a term begins.

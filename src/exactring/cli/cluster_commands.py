@@ -237,7 +237,6 @@ def run_coordinator(
         job_path=job,
         # Without a shared store there is no standby, and every start is meant to resume.
         started_at_unix_s=STARTED_AT_UNIX_S if store_url else IMPORTED_AT_UNIX_S,
-        job_path=job,
     )
     final = None
     if output_directory is not None:

@@ -45,6 +45,7 @@ class RunEvidence:
         self.resumes_backup = resumes_backup  # the run's origin is that same backup
         self._has_output = has_output
         self.is_output_unknown = has_output  # it may have the bundle of the finished job
+        self.has_bundle = False
         self.is_awaited = False  # the leader has no head only because a witness is unknown
         self.reported_run_ids: dict[str, str | None] = {}  # of this job, by machine name
         self.unreadable_runs: dict[str, tuple[str, ...]] = {}  # directory names, by machine name

@@ -88,7 +88,7 @@ class WitnessReader:
                 except (OSError, ExactringError):
                     await asyncio.sleep(RETRY_INTERVAL_S)
                 else:
-                    evidence.is_output_unknown = has_bundle
+                    evidence.is_output_unknown = evidence.has_bundle = has_bundle
         raise ExactringError(f"--output {directory} now has a bundle; repeat the command")
 
     async def _serve_records(self, path: Path, get_leader: Callable[[], Leader | None]) -> None:

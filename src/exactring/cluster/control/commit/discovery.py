@@ -1,5 +1,6 @@
 """How a new leader finds the head: probe, collect promises from a quorum, load the history."""
 
+import math
 from collections.abc import Callable, Collection
 from dataclasses import dataclass
 
@@ -31,6 +32,7 @@ from exactring.storage.commit_record import (
 from exactring.storage.ledger.entry import find_broken_link
 from exactring.storage.retained_runs import expand_runs
 
+MIN_SECOND_READ_WAIT_S = 2.0  # after it, or a failure timeout, the term's first reads count
 # Durations, as multiples of the failure timeout.
 NEW_RUN_QUIET_PERIOD = 0.2
 EXPECTED_MACHINE_WAIT = 12
@@ -59,7 +61,8 @@ class Discovery:
         self._unreadable_runs = term.evidence.unreadable_runs
         self.overdue_disk_ids: set[str] = set()  # by --retire-after
         self._recorded_epoch = term.stored_epoch
-        self._is_recording_epoch = self._has_requested_reads = False
+        self._is_recording_epoch = False
+        self._reads_due_at_s = math.inf  # of the second reads of the witnesses in this term
         self.accepts_unknown_saves = False  # set by `retire`
         self._settings_hash = context.run.hash_settings()
         known = self._own_records or term.evidence.list_publications()
@@ -282,8 +285,10 @@ class Discovery:
         """Update newest; return its live memberships if machines are a read quorum of each."""
         self.decision = decision = choose_head(self._collect_evidence(machines))
         is_ready = decision.wait_reason is None and len(machines) >= 2
-        if is_ready and not (decision.has_stored_record or self._has_requested_reads):
-            self._has_requested_reads = True  # the machines may have come long after the last ones
+        if is_ready and not decision.has_stored_record and self._reads_due_at_s == math.inf:
+            # The machines may have come long after the first reads.
+            wait_s = max(MIN_SECOND_READ_WAIT_S, self._context.timeout_s)
+            self._reads_due_at_s = self._context.now_s + wait_s
             self._evidence.request_reads()
             self.decision = decision = choose_head(self._collect_evidence(machines))
         self._evidence.is_awaited = decision.wait_reason == "unread_witness"
@@ -314,6 +319,7 @@ class Discovery:
     def _collect_evidence(self, machines: list[Machine]) -> Evidence:
         context, term, evidence = self._context, self._context.term, self._evidence
         origin, stored = context.run.origin, term.stored_record
+        is_unread = evidence.is_backup_unknown or evidence.is_output_unknown
         listed = [run for run in self.catalog.runs if run.run_id == self.run_id]
         listed = listed if self.run_id else self._list_continuable_runs()
         return Evidence(
@@ -329,7 +335,8 @@ class Discovery:
             reported_publications=evidence.list_publications(),
             reported_proposals=evidence.list_proposals(),
             backup_records=evidence.list_backup_records(),
-            has_unread_witness=evidence.is_backup_unknown or evidence.is_output_unknown,
+            has_unread_witness=evidence.has_bundle
+            or (is_unread and context.now_s < self._reads_due_at_s),
             listed_run=listed[-1] if listed else None,
             deletions=tuple(self.catalog.deletions.items()),
             abandoned=self._abandoned,
