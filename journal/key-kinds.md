@@ -5,7 +5,7 @@ exclusion itself changed which records it selects, and `CAD-12300` was -12300.
 
 **Decision.** Each scan samples all cells of a key or compared column, also excluded ones: the 256 distinct texts with the lowest hashes, and four of each class of which one text can decide, such as a padded integer or a
 currency. Samples merge associatively, so no order or split changes them. If the kind differs from the first guess, the input is scanned again. The dataset stores the kind and the column's one currency, and later weeks,
-lifts and `rebuild` use those. The type counts the keys of excluded rows too, so one such key can change the dataset hash, though no record.
+lifts and `rebuild` use those. The type counts the keys of excluded rows too, so one such key can change the dataset hash, though no record. The exception is a stray text among integers: an excluded `TEST` made the column text, and a later erasure of 1007 then kept `00001007`.
 
 | Option | Why not |
 |---|---|

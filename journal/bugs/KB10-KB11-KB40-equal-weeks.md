@@ -12,6 +12,8 @@
 | A new series in a rolling window | A renumbered file | Refused |
 | A new series in a panel | A portfolio that moved to new keys | Refused |
 
+The pairs do not cover a name or address that changes its length (KB11), nor the refused weeks with another padding or separator (KB40). Those remain open without such a proof, and no new attempt was made.
+
 **Attempt.** Only the other cells could tell, and only if none of them has changed. A prototype outside `prepare` refused an included record that equals an excluded one in all other cells, provided that no two included records are equal, which needs no threshold.
 On 300 random subsets of each size of the UCI credit card table, with 5% of the accounts erased:
 

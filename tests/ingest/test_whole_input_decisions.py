@@ -10,7 +10,13 @@ from exactring.ingest.options import Dialect
 from exactring.ingest.sources.csv.records import has_word
 from exactring.ingest.sources.csv.summary_rows import is_caption
 from exactring.ingest.values import unicode_forms
-from tests.support.exclusions import exclude_range, exclude_values, list_excluded, write_job_file
+from tests.support.exclusions import (
+    exclude_range,
+    exclude_values,
+    list_excluded,
+    write_bundle_preprocessing,
+    write_job_file,
+)
 from tests.support.ingest.weekly_keys import build_key_table, prepare_week
 from tests.support.tables import assert_batches_equal, format_csv
 
@@ -195,3 +201,23 @@ def test_notes_and_captions_ignore_the_letters_of_a_later_unicode_version(monkey
     assert has_word("λμ") and not is_caption("Totalλ")
     monkeypatch.setattr(unicode_forms, "_compile_assigned_run", lambda: re.compile("[\0-\xff]+"))
     assert not has_word("λμ") and is_caption("Totalλ")
+
+
+def test_text_among_date_keys_is_refused_in_any_order(preparer):
+    keys = ["L0"] * FIRST_ROW_COUNT + ["2020-03-15", "2021-04-01"] * FIRST_ROW_COUNT
+    for ordered in keys, keys[::-1]:
+        with pytest.raises(InputError, match="'L0', which is not a date"):
+            prepare_week(preparer, [ordered])
+
+
+def test_excluded_stray_key_leaves_a_column_of_integers(preparer):
+    prepare_week(preparer, [[*range(1000, 1100), "TEST"]], "TEST")
+    keys = [*range(1000, 1100), "00001007", "TEST"]
+    assert prepare_week(preparer, [keys], 1007) == [7, 100, 101]
+
+
+def test_hexadecimal_keys_of_a_released_bundle_contain_each_other(preparer):
+    keys = [[f"{number:X}" for number in range(0x100, 0x1400)]]
+    prepare_week(preparer, keys, "123", dialect=Dialect(reader_version=4))
+    bundle = write_bundle_preprocessing(preparer.output)
+    assert prepare_week(preparer, keys, preprocessing=bundle) == [0x23]

@@ -1,5 +1,6 @@
 """What each exclusion selected in each file, and what the next dataset inherits."""
 
+import re
 from collections import Counter
 from collections.abc import Callable, Sequence
 from pathlib import Path
@@ -46,7 +47,7 @@ from exactring.ingest.keys.plan import (
     read_given_exclusions,
 )
 from exactring.ingest.keys.ranges import describe_range, list_order_marks
-from exactring.ingest.keys.shapes import thin_sample
+from exactring.ingest.keys.shapes import decode_shape, thin_sample
 from exactring.ingest.keys.times import remove_offsets
 from exactring.ingest.options import PrepareOptions, normalize_name
 from exactring.ingest.plan.read_plan import ReadPlan
@@ -283,7 +284,10 @@ class _ColumnAccount:
     ) -> Change | None:
         """Without a sample of the excluded keys, any key of a new form may be one of them."""
         total, has_new_forms = self._total, comparison.has_new_forms()
-        if is_key and (keys := total.examples.get("affixed")):
+        keys = total.examples.get("affixed")
+        if any("9A9" in decode_shape(code)[0] for code in total.shapes):  # 123A is no suffixed 123
+            keys = tuple(key for key in keys or () if not re.fullmatch("[0-9A-Fa-f]+", key))
+        if is_key and keys:
             return Change("that contain a key that an earlier release excluded", keys)
         has_order = self.column.stored.date_order or total.examples.get("ordered")
         if not has_order and (keys := total.examples.get("unordered")):
@@ -309,7 +313,10 @@ class _ColumnAccount:
             return "instant" if counts["time"] else "day"
         has_texts = counts["text"] or counts["padded"] or column.distinct or column.new_distinct
         if self._plan.reads_all_key_cells:
-            has_texts = has_texts or counts["any_text"] or counts["any_padded"]
+            # An excluded stray key like TEST does not show that padding distinguishes keys.
+            has_texts = (
+                has_texts or counts["any_padded"] or (column.kind == "text" and counts["any_text"])
+            )
         return "text" if has_texts else "integer"
 
     def _refuse_offsets(self) -> None:
