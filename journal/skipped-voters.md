@@ -29,6 +29,9 @@ A leader does without a voter's disk only on an operator's word, or on proof tha
 | Retire the voters, and withhold | A voter that returns would set aside the only evidence of later steps. |
 | **Skip them, name them in the record, and withhold** | Chosen. They join when they return, and their answers become the proof. |
 
+The first version was stricter in two ways, and two fault tests failed. It asked for a write quorum of intact disks, although one disk of every read quorum excludes a later leader.
+And it withheld after the loss of the store and of one disk, which the fault model survives. That history equals one in which the only witness of a retirement has lost its disk, so a retirement among five or more voters now needs two witnesses if two remain.
+
 A first start could likewise train a new run while the backup is unknown. If the backup then showed a run, every machine would hold another one, so it waits.
 
 ## What the model check found in this design
@@ -51,8 +54,8 @@ The simulator's random histories found that `--retire-after` restarted in every 
 | First start, or a start with an empty or old store, while `--backup` or `--output` is down | Trains at once | Waits until it answers |
 | The same with a backup that can be read but not written | Publishes | Pauses until it can be written, except at a first start |
 | A voter is retired or skipped while the backup is down | Publishes | Pauses until it is up |
-| Default store, no backup, and more than half of the voters' disks are overdue or replaced at once | Publishes | Trains with `saved_step` null until they return, `retire`, or the last step |
-| Empty store, no backup, and one voter's disk is overdue or replaced | Publishes | Likewise |
+| Default store, no backup, and a read quorum of the voters' disks is overdue or replaced at once | Publishes | Trains with `saved_step` null until they return, `retire`, or the last step |
+| Empty store, no backup, and a voter is overdue, or two disks are replaced | Publishes | Likewise |
 | Each round of reads with `--store` | No request to the store | One read of the lease; `saved_step` is null while the store does not answer |
 | Each change of voters with `--backup` | Nothing | One small write, a few listings and reads, which nothing waits for |
 

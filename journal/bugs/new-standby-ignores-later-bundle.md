@@ -7,4 +7,6 @@
 **Fix.** A leader without a stored record reads both witnesses again once its machines suffice. If it then finds a bundle, it exits with 1, and the repeated command checks that bundle.
 The first version waited for that second read without a limit, so a mount that hung after the start kept the job from training. Now the first read of the term counts after one failure timeout.
 
+The independent check of clients' records then showed the same with `--min-workers`, where the head precedes the first save by any time. So they are also read before a new run's first publication.
+
 **Test.** `test_waiting_coordinator_begins_no_run_beside_a_later_bundle`. **Cost.** One more read before such a term begins.

@@ -111,6 +111,24 @@ def test_overdue_voter_keeps_the_history_of_another_run(tmp_path, weeks):
     assert not list(tmp_path.glob("?/history.retired-*"))
 
 
+@pytest.mark.parametrize("witness", ["--output", "--backup"])
+def test_run_that_waits_for_workers_does_not_begin_beside_a_later_one(tmp_path, weeks, witness):
+    job, path = write_job_file(tmp_path / "job.toml"), tmp_path / "witness"
+    weeks.start_machines()
+    with weeks.start_week(job, "waiting", witness, path, "--min-workers", 3) as coordinator:
+        wait_for_status(weeks.url, lambda status: "min_workers" in (status.reason or ""))
+        options = ("--backup", path) * (witness == "--backup")
+        run_command("train", job, "--run-dir", tmp_path / "other", *options)
+        if witness == "--output":
+            run_command("export", tmp_path / "other", "--output", path)
+        weeks.start_machines(names="c")
+        if witness == "--output":
+            assert coordinator.wait(TIMEOUT_S) == 1
+        else:
+            wait_for_status(weeks.url, lambda s: s.saved_step or "backup has" in (s.reason or ""))
+    assert not list_events(tmp_path / "waiting", "saved")
+
+
 def test_waiting_coordinator_begins_no_run_beside_a_later_bundle(tmp_path, weeks):
     job, bundle = write_job_file(tmp_path / "job.toml"), tmp_path / "bundle"
     with weeks.start_week(job, "waiting", "--output", bundle) as coordinator:

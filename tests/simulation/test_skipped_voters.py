@@ -237,7 +237,39 @@ def test_skipped_voters_reveal_the_later_leader_when_they_return(withheld_step):
     assert world._highest_read_step < LONG_STEP_COUNT
 
 
-@pytest.mark.parametrize("fault", ["overdue", "replaced"])
+@pytest.mark.parametrize(("replaced_count", "is_store_lost"), [(3, False), (1, True)])
+def test_tolerated_losses_of_disks_withhold_no_step(replaced_count, is_store_lost):
+    world, names = create_trained_world(5)
+    replace_machines(world, names[:replaced_count], keeps_names=True)
+    if is_store_lost:
+        restart_coordinator(world, is_store_lost=True)
+    wait_for_read(world, 100)
+    assert not any(record.unconfirmed for record in world.proposals)
+
+
+def test_retirement_of_three_of_five_voters_needs_both_remaining_ones():
+    world, names = create_trained_world(5)
+    replace_machines(world, names[:4], keeps_names=False)
+    run_for(world, 3)
+    retire_machines(world, names[:3])
+    run_for(world, 3)
+    assert get_leader(world).publisher.missing_machines == [names[3]]
+    start_machines(world, names[3:4])
+    wait_for_read(world, 100)
+
+
+@pytest.mark.parametrize(
+    "fault",
+    [
+        "overdue",
+        pytest.param(
+            "replaced",
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="it equals one tolerated empty disk"
+            ),
+        ),
+    ],
+)
 def test_retired_voters_and_an_empty_store_are_no_quorum_without_the_last_voter(fault):
     world, names = create_trained_world(retire_after_s=RETIRE_AFTER_S)
     run_id = world.published.record.run_id

@@ -145,7 +145,8 @@ def _check_voters(decision: Decision, newest: CommitRecord, evidence: Evidence) 
     memberships, has_stored_record = decision.memberships, decision.has_stored_record
     wait_reason, names = find_missing_voters(newest, memberships, evidence, has_stored_record)
     # No reader has seen a step of an unstarted run, and none past the end of a deleted one.
-    is_settled = (newest.is_first and not decision.published) or decision.source == "deletion"
+    is_unstarted = newest.is_first and not decision.published
+    is_settled = is_unstarted or decision.source == "deletion"
     has_lost_voters = wait_reason == "unreliable_disks" and len(names) > 1
     needs_new_run_id = has_lost_voters and evidence.has_origin and decision.source != "deletion"
     if wait_reason == "unreliable_disks" and (is_settled or needs_new_run_id):
@@ -170,7 +171,7 @@ def _check_voters(decision: Decision, newest: CommitRecord, evidence: Evidence) 
     is_final = evidence.last_step is not None and step >= evidence.last_step
     needs_proof = not (is_settled or is_final or evidence.has_fixed_machines)
     needs_witness = needs_proof and bool(not has_stored_record or skipped or retired & voter_ids)
-    if needs_witness and evidence.has_unread_witness:
+    if (needs_witness or (is_unstarted and not is_final)) and evidence.has_unread_witness:
         return dataclasses.replace(decision, wait_reason="unread_witness")
     added: skipped_voters.Unconfirmed = ()
     if needs_proof and not (needs_new_run_id or evidence.accepts_unknown_saves):
@@ -182,6 +183,7 @@ def _check_voters(decision: Decision, newest: CommitRecord, evidence: Evidence) 
                 order=skipped_voters.get_confirmed_order(newest),
                 has_stored_record=has_stored_record,
                 is_store_shared=evidence.is_store_shared,
+                replaced_names={report.machine.name for report in evidence.reports},
                 has_backup_record=any(r.run_id == newest.run_id for r in evidence.backup_records),
             )
     # The operator has retired them on evidence that is no longer current, so it is no proof.

@@ -125,7 +125,13 @@ def find_missing_writers(
     """
     members = _exclude_retired(membership, retired_disk_ids)
     absent = [member.name for member in list_absent_disks(members, stored_on)]
-    return absent if len(members) - len(absent) < count_write_quorum(len(members)) else []
+    return absent if len(members) - len(absent) < _count_writers(membership, members) else []
+
+
+def _count_writers(membership: Membership, unretired: list[MachineId]) -> int:
+    """From five members on, a retirement keeps two witnesses, because one may lose its disk."""
+    is_large = len(membership) >= ROLLBACK_TOLERANT_MEMBER_COUNT
+    return max(count_write_quorum(len(unretired)), min(2, len(unretired)) if is_large else 0)
 
 
 def is_confirmation_quorum(
@@ -205,9 +211,8 @@ def is_blocked_by_replacements(
 ) -> bool:
     """Return whether present is a write quorum of membership by name, but not by disk id."""
     members = _exclude_retired(membership, retired_disk_ids)
-    has_names = len(members) - len(_list_absent(members, present)) >= count_write_quorum(
-        len(members)
-    )
+    name_count = len(members) - len(_list_absent(members, present))
+    has_names = name_count >= _count_writers(membership, members)
     return has_names and bool(find_missing_writers(membership, present, retired_disk_ids))
 
 

@@ -23,22 +23,26 @@ def find_unconfirmed_voters(
     has_stored_record: bool,
     is_store_shared: bool,
     has_backup_record: bool,
+    replaced_names: Collection[str] = (),
 ) -> Unconfirmed:
     """Return the absent members that a leader has to hear before it answers readers.
 
     With the last publication of its own store, it only has to exclude the leaders of other stores.
     Each of those has the promises of a read quorum, and has written a record to the backup. Without
     that publication it needs a read quorum, and the backup's word that nobody has retired it.
+    The fault model requires surviving one empty disk beside an empty store, even without a backup.
     """
     members = [member for member in membership if member.disk_id not in retired_disk_ids]
     absent = tuple(member for member in members if member.disk_id not in present_disk_ids)
     present_count = len(members) - len(absent)
     has_read_quorum = present_count >= quorum.count_read_quorum(len(membership))
     if has_stored_record:
-        required_count = quorum.count_write_quorum(len(members)) - present_count
+        required_count = len(members) - quorum.count_read_quorum(len(members)) + 1 - present_count
         has_proof = is_store_shared or has_backup_record
     else:
-        required_count, has_proof = len(absent), has_backup_record and has_read_quorum
+        is_tolerated = len(absent) == 1 and absent[0].name in replaced_names
+        required_count = len(absent)
+        has_proof = has_read_quorum and (has_backup_record or is_tolerated)
     if has_proof or required_count <= 0:
         return ()
     has_unknown_saves = not (has_stored_record or has_read_quorum)

@@ -7,6 +7,7 @@ record to the backup, and then reads the backup. Of two such leaders, at least o
 import math
 
 from exactring.cluster.consensus.skipped_voters import get_confirmed_order
+from exactring.cluster.control.commit.discovery import MIN_SECOND_READ_WAIT_S
 from exactring.cluster.control.context import Context
 from exactring.cluster.control.events import Resign
 from exactring.storage.commit_record import CommitRecord, History, Membership
@@ -22,7 +23,8 @@ class BackupFence:
         self._recorded = max(records, key=lambda record: record.order, default=None)
         self._is_required = self._is_write_requested = False
         self._requested_order: tuple[int, int] | None = None
-        self._requested_at_s = math.inf
+        self._requested_at_s = self._reads_due_at_s = math.inf
+        self._is_new_run = head is None
 
     @property
     def is_overdue(self) -> bool:
@@ -35,6 +37,8 @@ class BackupFence:
     def may_publish(self, record: CommitRecord) -> bool:
         """Call it for each record that its voters have stored, until it returns True."""
         self._own_memberships.add(record.members)
+        if self._is_new_run and not self._may_begin_run():
+            return False
         if self._is_required and not record.unconfirmed:
             if self._requested_order != record.order:
                 self._requested_order = record.order
@@ -50,6 +54,20 @@ class BackupFence:
             self._is_required, self._recorded = False, record
         self._requested_at_s = math.inf
         return not self.resign_if_replaced()
+
+    def _may_begin_run(self) -> bool:
+        """The first save may come long after the head, as while the job waits for workers."""
+        context, evidence = self._context, self._evidence
+        if self._reads_due_at_s == math.inf:
+            self._reads_due_at_s = context.now_s + max(MIN_SECOND_READ_WAIT_S, context.timeout_s)
+            evidence.request_reads()
+        has_new_record = any(r not in self._known_records for r in evidence.list_backup_records())
+        if evidence.has_bundle or has_new_record:
+            context.actions.append(Resign("--backup or --output has another run of this job"))
+            return False
+        is_unread = evidence.is_backup_unknown or evidence.is_output_unknown
+        self._is_new_run = is_unread and context.now_s < self._reads_due_at_s
+        return not self._is_new_run
 
     def record_voters(self, published: CommitRecord) -> None:
         """Tell the backup of a new run, an edit and any other change of voters, without waiting.
