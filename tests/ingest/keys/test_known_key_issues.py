@@ -1,0 +1,50 @@
+"""Open bugs of long exclusion lists and of time zones. Each test asserts the correct behaviour."""
+
+import tracemalloc
+
+import pyarrow as pa
+import pyarrow.compute as pc
+import pytest
+
+from exactring.cli.data_commands import parse_filters
+from exactring.errors import InputError
+from tests.support.ingest.weekly_keys import prepare_week
+
+DAYS = [f"2020-03-{day}" for day in range(10, 20)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each value is a Python string")
+def test_exclusion_file_takes_at_most_three_times_its_size_in_memory(tmp_path):
+    path = tmp_path / "erasures.txt"
+    path.write_text("".join(f"L{number:09}\n" for number in range(100_000)))
+    tracemalloc.start()
+    try:
+        filters = list(parse_filters([], [f"id={path}"], [], removes_quotes=True))
+        peak_bytes = tracemalloc.get_traced_memory()[1]
+    finally:
+        tracemalloc.stop()
+    assert filters and peak_bytes <= 3 * path.stat().st_size
+
+
+@pytest.mark.parametrize(
+    "installed_zone",
+    [
+        "Europe/Berlin",
+        pytest.param(
+            "+00:30",
+            marks=pytest.mark.xfail(
+                strict=True, raises=InputError, reason="the installed database finds the midnights"
+            ),
+        ),
+    ],
+)
+def test_local_midnights_are_days_with_any_time_zone_database(
+    preparer, monkeypatch, installed_zone
+):
+    prepare_week(preparer, [DAYS], "2020-03-15")
+    midnights = pc.assume_timezone(pa.array(DAYS).cast(pa.timestamp("ms")), "Europe/Berlin")
+    convert_to_local_time, installed_type = pc.local_timestamp, pa.timestamp("ms", installed_zone)
+    monkeypatch.setattr(
+        pc, "local_timestamp", lambda x: convert_to_local_time(x.cast(installed_type))
+    )
+    assert prepare_week(preparer, [midnights]) == [5]
