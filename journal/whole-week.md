@@ -167,3 +167,14 @@ Two errors of the set-up used up the time:
 - **The workers had exited.** They were started before `rebuild`, with `--exit-when-done`, which waits 15 minutes for a coordinator. That went unnoticed for five minutes.
 
 Untried: the split needed about 50 steps to settle among 16 machines; and a replay makes spare copies, which an audit could do without.
+
+## The same workflow on one host, with 0.3.0
+
+One run of `benchmarks.whole_week` with default cluster options, on a host that ran other tests, so its times say nothing.
+
+| Stage | Result |
+|---|---|
+| Input | A Delta table of 3 million generated loans at `s3://`, prepared on four Dask workers with 1.2 million excluded keys |
+| Training | 600 steps of 16,384 on five machines, with 14 worker processes killed, one every 8 s. All five machines exited with 0 |
+| Bundle | Signed, at `s3://`. Its largest preprocessing file has 19.2 MB, which is above the streaming threshold |
+| Audit | `verify` and `rebuild` passed without a warning. The replay on two other machines gave the same chain hash and the verdict `complete` |
