@@ -15,3 +15,4 @@
 **After the independent test of this fix.** It still ended the machines that replayed the bundle, which have the same job hash; the settings hash is now compared too.
 And if the backup was incomplete, its term switched the next job's machines back, and then ended them. Such a term now leaves machines alone whose run has not ended, and exits with 5 if no others connect. No leader's last `Done` goes to them.
 The tests are `test_a_finished_job_does_not_end_the_workers_of_its_replay` and `test_a_job_that_completes_its_backup_takes_no_machine_from_the_next`.
+That repair first compared only the settings hash. The independent check of the clients' record showed it for a next job that differs only in its exclusions, so the revisions and the run id are compared too.

@@ -3,6 +3,7 @@
 import json
 import os
 import shutil
+import signal
 import urllib.error
 import urllib.request
 from contextlib import ExitStack
@@ -340,21 +341,26 @@ def test_a_finished_job_does_not_end_the_workers_of_its_replay(original, tmp_pat
         assert [machine.poll() for machine in machines] == [None, None]
 
 
-def test_a_job_that_completes_its_backup_takes_no_machine_from_the_next(tmp_path):
+@pytest.mark.parametrize("has_same_settings", [False, True])
+def test_a_job_that_completes_its_backup_takes_no_machine_from_the_next(
+    tmp_path, monkeypatch, has_same_settings
+):
     first = write_job_file(tmp_path / "first.toml"), tmp_path / "first"
     options = "--output", tmp_path / "bundle", "--backup", tmp_path / "backup", "--exit-when-done"
-    second = write_job_file(tmp_path / "second.toml", ENDLESS_STEP_COUNT, 8), tmp_path / "second"
+    exclusion, seed = "[[data.exclusions]]\nstart = 10\nstop = 500\n", 7 if has_same_settings else 8
+    second_job = write_job_file(tmp_path / "second.toml", seed=seed, extra=exclusion)
+    second = second_job, tmp_path / "second", "--archive-interval", 1
+    monkeypatch.setenv("EXACTRING_FAILPOINTS", str(tmp_path))
     with ExitStack() as stack:
         coordinator, url = start_coordinator(stack, *first, *options)
         machines = [start_machine(stack, url, tmp_path / x, "--exit-when-done") for x in "ab"]
         assert [item.wait(COMMAND_TIMEOUT_S) for item in (coordinator, *machines)] == [0, 0, 0]
         shutil.rmtree(tmp_path / "backup")
         listen_options = "--listen", url.removeprefix("http://")
+        (tmp_path / "coordinator.after_record").write_text("kill 5")  # before its last step
         coordinator, _ = start_coordinator(stack, *second, *listen_options)
         machines = [start_machine(stack, url, tmp_path / x, "--exit-when-done") for x in "ab"]
-        wait_for_progress(url)
-        coordinator.kill()
-        coordinator.wait()
+        assert coordinator.wait(COMMAND_TIMEOUT_S) == -signal.SIGKILL
         options += *listen_options, "--failure-timeout", 2
         assert start_coordinator(stack, *first, *options)[0].wait(COMMAND_TIMEOUT_S) == 5
         assert [machine.poll() for machine in machines] == [None, None]

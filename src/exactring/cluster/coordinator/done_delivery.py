@@ -8,6 +8,7 @@ from collections.abc import Callable
 from exactring.cluster import protocol
 from exactring.cluster.control.events import TICK_INTERVAL_S
 from exactring.storage.commit_record import MachineId
+from exactring.storage.directories.run_descriptions import StoredRun
 
 # In failure timeouts. A worker that is silent for longer counts as lost.
 ACKNOWLEDGEMENT_TIMEOUT_FACTOR = 6
@@ -16,6 +17,7 @@ JOIN_TIMEOUT_FACTOR = 0.5
 
 _logger = logging.getLogger(__name__)
 
+IsForeign = Callable[[StoredRun], bool]
 WorkerId = tuple[str, int]  # machine name and worker index; a run switch changes the disk id
 
 
@@ -31,22 +33,20 @@ class DoneDelivery:
         self._machine_ids: set[MachineId] = set()
         self._joined_at_s = time.monotonic()
         self._connected_machines: dict[int, tuple[MachineId, float]] = {}  # and since when
-        # By probed machine: the settings hash of its run, or None unless that is under way.
-        self._active_hashes: dict[MachineId, str | None] = {}
+        # By probed machine: its run, or None unless that is under way.
+        self._active_runs: dict[MachineId, StoredRun | None] = {}
 
-    def has_available_worker(self, settings_hash: str) -> bool:
+    def has_available_worker(self, is_foreign: IsForeign) -> bool:
         """Return whether a worker is connected that is known not to belong to another job."""
-        machines = (machine for machine, _ in self._connected_machines.values())
-        return any(self._active_hashes.get(item, "") in (None, settings_hash) for item in machines)
+        machines = (x for x, _ in self._connected_machines.values() if x in self._active_runs)
+        return any(not ((run := self._active_runs[x]) and is_foreign(run)) for x in machines)
 
     def observe_message(self, connection_id: int, message: protocol.WorkerMessage | None) -> None:
         now_s = time.monotonic()
         if isinstance(message, protocol.MachineState) and connection_id in self._connected_machines:
             machine, run = self._connected_machines[connection_id][0], message.runs.current
-            if run or machine not in self._active_hashes:  # only the answer to a Probe has runs
-                self._active_hashes[machine] = (
-                    None if not run or run.has_ended else run.settings_hash
-                )
+            if run or machine not in self._active_runs:  # only the answer to a Probe has runs
+                self._active_runs[machine] = None if run and run.has_ended else run
         if isinstance(message, protocol.Hello):
             self._connected_machines[connection_id] = message.machine, now_s
             self._worker_ids[connection_id] = message.machine.name, message.worker_index
@@ -73,11 +73,11 @@ class DoneDelivery:
         self,
         done: protocol.Done,
         is_cancelled: Callable[[], bool],
-        settings_hash: str | None = None,
+        is_foreign: IsForeign | None = None,
     ) -> None:
         """Send done on each connection, new ones too, until all workers acknowledge or time out.
 
-        With settings_hash, the machines of other jobs that are under way get none.
+        With is_foreign, the machines of other jobs that are under way get none.
         """
         timeout_s = ACKNOWLEDGEMENT_TIMEOUT_FACTOR * self._failure_timeout_s
         deadline_s = time.monotonic() + timeout_s
@@ -86,12 +86,10 @@ class DoneDelivery:
         while (now_s := time.monotonic()) < deadline_s and not is_cancelled():
             for connection_id in self._worker_ids.keys() - notified_ids:
                 machine, connected_at_s = self._connected_machines[connection_id]
-                is_probed = (
-                    machine in self._active_hashes or now_s > connected_at_s + join_timeout_s
-                )
-                if settings_hash and self._active_hashes.get(machine) not in (None, settings_hash):
+                is_probed = machine in self._active_runs or now_s > connected_at_s + join_timeout_s
+                if is_foreign and (run := self._active_runs.get(machine)) and is_foreign(run):
                     self.exempt_worker(connection_id)
-                elif is_probed or not settings_hash:
+                elif is_probed or not is_foreign:
                     notified_ids.add(connection_id)
                     self._send(connection_id, done)
             is_joining = now_s < self._joined_at_s + join_timeout_s

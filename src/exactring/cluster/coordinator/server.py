@@ -8,15 +8,18 @@ import socket
 import time
 from collections.abc import Iterator
 from contextlib import AsyncExitStack, ExitStack, closing, contextmanager
+from functools import partial
 from typing import NoReturn
 
 from aiohttp import web
 
 from exactring.cluster.control.commit.revisions import cache_exclusion_hashes
 from exactring.cluster.control.events import TICK_INTERVAL_S, StopRequested
+from exactring.cluster.control.membership.foreign_runs import is_other_job
 from exactring.cluster.coordinator.backups import check_backup_path
 from exactring.cluster.coordinator.bundle_export import BundleExporter
 from exactring.cluster.coordinator.candidate import Candidate
+from exactring.cluster.coordinator.done_delivery import IsForeign
 from exactring.cluster.coordinator.driver import LeaderDriver, TermEndedError
 from exactring.cluster.coordinator.finished_replay import wait_for_finished_replay
 from exactring.cluster.coordinator.forwarding import Forwarder
@@ -37,7 +40,9 @@ from exactring.cluster.store.election import ControlStore
 from exactring.cluster.store.sqlite import SqliteBackend
 from exactring.cluster.store.store_url import open_backend
 from exactring.errors import IncompleteCopyError, InputError
+from exactring.job.hashes import hash_job
 from exactring.object_store.transient_errors import reclassify_disk_faults
+from exactring.storage.commit_record import History
 from exactring.storage.directories.run_directory import (
     COORDINATOR_DIRECTORY,
     STORE_FILE,
@@ -215,8 +220,18 @@ async def _deliver_done(
         await driver.done_delivery.deliver_done(
             Done(status.exit_code),
             lambda: bool(stop_signals) or driver.has_ended,
-            run.hash_settings(),
+            _build_foreign_test(run, driver.leader.published),
         )
+
+
+def _build_foreign_test(run: RunSettings, published: History | None) -> IsForeign:
+    if published:
+        job_hash, run_id = published.record.job_hashes[-1], published.record.run_id
+    else:
+        job_hash, run_id = hash_job(run.job), (run.origin and run.origin.run_id) or ""
+    return partial(
+        is_other_job, settings_hash=run.hash_settings(), job_hash=job_hash, run_id=run_id
+    )
 
 
 async def _wait_for_end(
@@ -274,13 +289,13 @@ async def _wait_for_end(
 async def _require_workers(run: RunSettings, candidate: Candidate) -> NoReturn:
     """The bundle is written, so the workers may have exited permanently. Raise if none connects."""
     timeout_s = WORKER_TIMEOUT_FACTOR * run.options.failure_timeout_s
-    deadline_s, settings_hash = time.monotonic() + timeout_s, run.hash_settings()
+    deadline_s, is_foreign = time.monotonic() + timeout_s, _build_foreign_test(run, None)
     while time.monotonic() < deadline_s:
         await asyncio.sleep(TICK_INTERVAL_S)
         driver = candidate.driver
         if (
             driver is None
-            or driver.done_delivery.has_available_worker(settings_hash)
+            or driver.done_delivery.has_available_worker(is_foreign)
             or driver.is_done
         ):
             deadline_s = time.monotonic() + timeout_s

@@ -8,6 +8,12 @@ from exactring.storage.commit_record import CommitRecord, MachineId, RetainedRun
 from exactring.storage.directories.run_descriptions import StoredRun
 
 
+def is_other_job(run: StoredRun, settings_hash: str, job_hash: str, run_id: str | None) -> bool:
+    """Return whether run is not of the ended job, from which it may differ only in exclusions."""
+    lacks_revision = bool(run.job_hashes) and job_hash not in run.job_hashes
+    return run.settings_hash != settings_hash or (lacks_revision and run.run_id != run_id)
+
+
 class ForeignRuns:
     def __init__(self, context: Context, roster: Roster) -> None:
         self._context, self._roster = context, roster
@@ -111,8 +117,12 @@ class ForeignRuns:
         is_deleted = self._has_deleted_run(state)
         is_other_cluster = self.is_own_run(current, run_id) and not (is_shared or is_deleted)
         has_ended = (current.settings_hash, current.run_id) in self._ended_runs
-        origin, is_other_job = context.run.origin, current.settings_hash != self._settings_hash
-        if origin and origin.run_id and is_other_job and not has_ended:
+        written_run_id = context.run.origin and context.run.origin.run_id
+        if (
+            written_run_id
+            and not has_ended
+            and is_other_job(current, self._settings_hash, self._job_hash, written_run_id)
+        ):
             # A job whose bundle is written neither takes nor refuses the machines of the next.
             self._disconnect_workers(machine)
             return
