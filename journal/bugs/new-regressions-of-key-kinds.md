@@ -13,8 +13,17 @@
 | Lifting a month of an excluded quarter lifted a separately excluded day | The fallback took every row of those days | It takes only those of periods |
 | A month of reader 5 that was repeated stayed after its lift | Only the new rows were lifted | Single days go too, if they cover the whole period |
 
+A second test found five faults in those fixes:
+
+| What happened | Fix |
+|---|---|
+| `$1007` after `USD 1007` escaped its exclusion, and one `inf` turned on the check of shapes | The check for new letters is gone. A column whose first dataset has fractions drops any currency. Among other amounts, only a new currency is refused |
+| `EUR 1007.01` was excluded for the key `USD 1007.01` | A `--key` of amounts is refused once it has several currencies. Restated, it is text |
+| One currency code dropped the profile of upgraded integers, which hid changed keys | Without the profile, any lost record is a refusal |
+| A month of reader 5 could not be lifted after one of its days | A lifted day leaves every period. A period takes its single days if over half of them are excluded, so that many separate days go with it too |
+
 **Not fixed.** A warm start refuses a dataset that restates `CAD-1007` of a job of reader 5 without being prepared from its bundle. The bundle has only the digest of -1007. Preparing from the bundle works, as the error says.
 
-**Tests.** The last nine of `tests/ingest/keys/test_equal_selection.py`.
+**Tests.** Those from `test_amount_stays_excluded_in_another_spelling_of_its_currency` on in `tests/ingest/keys/test_equal_selection.py`.
 
 **Cost.** None measured.

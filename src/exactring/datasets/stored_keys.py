@@ -9,6 +9,7 @@ from exactring.errors import InputError
 from exactring.job.spec import Index, Spec
 
 MAX_EXCLUDED_VALUE_COUNT = 200_000_000
+ANY_CURRENCY = "*"
 ROW_BYTES = 16  # of a row of a digest table, and of an entry of a sample
 
 _THREE_ITEMS = msgspec.Meta(min_length=3, max_length=3)
@@ -56,7 +57,8 @@ class StoredKeyColumn(Spec, frozen=True, kw_only=True, omit_defaults=True):
     name: str
     kind: ColumnKind | None = None  # how its cells are read; None until it has a value
     type: KeyType | None = None
-    # The one currency that makes a cell an amount: "" is any sign like $, and None any currency.
+    # The currency that makes a whole number an amount: "" is any sign like $, and ANY_CURRENCY any
+    # but that of CAD-12300. Reader versions up to 5 stored None, and dropped each currency.
     currency: str | None = None
     has_amount_digests: bool = False  # reader version 4 or 5 stored a key like USD 1001 as 1001
     has_offsets: bool = False  # whether a key's day is another one in UTC than in its time zone

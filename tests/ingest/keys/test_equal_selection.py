@@ -19,7 +19,7 @@ from tests.support.exclusions import (
     write_bundle_preprocessing,
     write_job_file,
 )
-from tests.support.ingest.weekly_keys import prepare_week
+from tests.support.ingest.weekly_keys import build_key_table, prepare_week
 from tests.support.tables import format_csv
 
 # The keys of each pattern are in the order of their numbers. Each is another borrower's.
@@ -266,10 +266,8 @@ def test_lift_of_an_absent_variant_is_reported(preparer):
 def test_amount_stays_excluded_in_another_spelling_of_its_currency(preparer, roles):
     amounts = [f"${number}.50" for number in NUMBERS]
     prepare_week(preparer, [["$999", *amounts]], "1007.5", "999", **roles)
-    parent, respelled = preparer.output, [item.replace("$", "USD ") for item in amounts]
-    assert prepare_week(preparer, [["$999", *respelled]], **roles) == [0, 8]
-    with pytest.raises(InputError, match="'USD 999'"):
-        prepare_week(preparer, [["USD 999", *respelled]], preprocessing=parent, **roles)
+    respelled = [item.replace("$", "USD ") for item in amounts]
+    assert prepare_week(preparer, [["USD 999", *respelled]], **roles) == [0, 8]
 
 
 @pytest.mark.parametrize(
@@ -348,3 +346,50 @@ def test_warm_start_accepts_a_restated_code_of_reader_5(preparer):
     bundle = train_bundle(preparer.output, 'column = "id"\nvalues = ["CAD-1007"]')
     prepare_week(preparer, keys, "CAD-1007")
     plan_warm_start(preparer.output, bundle)
+
+
+def test_whole_amount_stays_excluded_under_a_currency_sign(preparer):
+    amounts = [f"{1000 + index / 2:g}" for index in range(200)]
+    prepare_week(preparer, [[f"USD {item}" for item in amounts]], "1007")
+    assert prepare_week(preparer, [[f"${item}" for item in amounts]]) == [14]
+
+
+def test_currency_code_is_refused_among_amounts_that_began_as_integers(preparer):
+    prepare_week(preparer, [NUMBERS], 1007, ignore=["id"])
+    prepare_week(preparer, [[*NUMBERS, 7.5]], ignore=["id"])
+    with pytest.raises(InputError, match="'USD 1000'"):
+        prepare_week(preparer, [[*map("USD {}".format, NUMBERS)]], ignore=["id"])
+
+
+def test_second_currency_among_fractional_keys_must_be_restated(preparer):
+    keys = [f"{code} {number}.01" for code in ("USD", "EUR") for number in NUMBERS]
+    prepare_week(preparer, [keys[:600]], "USD 1007.01")
+    with pytest.raises(InputError, match="several currencies"):
+        prepare_week(preparer, [keys])
+    assert prepare_week(preparer, [keys], "USD 1007.01", lifted_exclusions=["id"]) == [7]
+
+
+def test_infinity_among_amounts_is_no_changed_key(preparer):
+    generator = random.Random(1)
+    amounts = [f"{generator.lognormvariate(6 + x // 300, 1 + x // 300):.2f}" for x in range(600)]
+    filters = [exclude_range("id", None, "100")]
+    preparer.prepare_inputs(build_key_table(amounts[:300]), excluded_filters=filters)
+    table = build_key_table([*amounts, "inf"])
+    result = preparer.prepare_inputs(table, preprocessing=preparer.output)
+    assert list_excluded(result) == [row for row, x in enumerate(amounts) if float(x) <= 100]
+
+
+def test_currency_code_does_not_hide_changed_integers_of_reader_5(preparer):
+    prepare_week(preparer, [NUMBERS], 1007, dialect=Dialect(reader_version=5))
+    prepare_week(preparer, [NUMBERS])
+    with pytest.raises(InputError, match="--allow-unmatched id"):
+        prepare_week(preparer, [[*map("LN-{}X".format, NUMBERS), "USD 5"]])
+
+
+@pytest.mark.parametrize("values", [(), ("2020-03",)])
+def test_month_of_reader_5_is_lifted_after_one_of_its_days(preparer, values):
+    days = [[f"2020-{month:02}-{day:02}" for month in (3, 4) for day in range(1, 21)]]
+    prepare_week(preparer, days, "2020-03", dialect=Dialect(reader_version=5))
+    prepare_week(preparer, days, *values)
+    assert len(prepare_week(preparer, days, lifted_exclusions=["id=2020-03-15"])) == 19
+    assert prepare_week(preparer, days, lifted_exclusions=["id=2020-03"]) == []

@@ -21,7 +21,7 @@ from exactring.datasets.stored_exclusions import (
     list_dataset_items,
     merge_exclusions,
 )
-from exactring.datasets.stored_keys import ExclusionCount, KeyProfile, StoredKeyColumn
+from exactring.datasets.stored_keys import ANY_CURRENCY, ExclusionCount, KeyProfile, StoredKeyColumn
 from exactring.errors import InputError
 from exactring.ingest.keys.changes import Change, KeyComparison, extend_profile
 from exactring.ingest.keys.digest_tables import (
@@ -213,6 +213,7 @@ class _ColumnAccount:
             change = change or comparison.find_change(self._count_absent_rows() + new_miss_count)
         if is_first_conversion := stored.is_converted and not stored.value_sample:
             change = change or self._check_converted_keys(comparison, has_losses, is_key)
+        change = change or self._check_currencies(has_losses)
         is_unverified = stored.has_unverified_exclusions or (
             stored.has_unmatched_keys and self._has_job_exclusions()
         )
@@ -278,6 +279,25 @@ class _ColumnAccount:
                 f"those of {absent_count} lifted values that no record has any more"
             )
         return counts | {VALUES: min(count, total.carried_count)}
+
+    def _check_currencies(self, has_losses: bool) -> Change | None:
+        column, examples = self.column, self._total.list_shape_examples()
+        if self._summary.drops_profile and has_losses:
+            return Change(
+                "that cannot be compared with the amounts of an earlier release", examples
+            )
+        cells = self._plan.key_readings.get(column.name)
+        is_key = column.name in self._plan.roles.keys and self._plan.get_key_reading(column.name)
+        if (
+            is_key
+            and column.kind == "number"
+            and column.compares_keys
+            and cells
+            and cells.has_several_currencies
+            and column.stored.currency == ANY_CURRENCY
+        ):
+            return Change("that have several currencies, which its exclusions ignore", examples)
+        return None
 
     def _check_converted_keys(
         self, comparison: KeyComparison, has_losses: bool, is_key: bool

@@ -32,6 +32,8 @@ from exactring.ingest.keys.shapes import (
     estimate_key_count,
     thin_sample,
 )
+from exactring.ingest.values.keys import extract_currencies, match_amounts
+from exactring.ingest.values.text import build_text_array
 
 _MAX_REGULAR_PATTERN_COUNT = 3
 _MIN_IDENTIFIER_COUNT = 20  # fewer distinct keys may be categories, among which a new one is usual
@@ -173,7 +175,7 @@ class KeyComparison:
                 "that have a time, unlike earlier ones", self._total.list_shape_examples()
             )
         if self._has_amounts():
-            return None
+            return self._find_currency_codes()
         return (
             self._find_rounding()
             or self._find_truncation()
@@ -217,12 +219,19 @@ class KeyComparison:
         has_days = all(item.size <= _DAY_DIGIT_COUNT for item in self._profile.text_shapes)
         return has_days and bool(self._total.counts.get("time"))
 
+    def _find_currency_codes(self) -> Change | None:
+        """A whole number with another currency than its column's stays text."""
+        shapes = self._total.shapes.items()
+        texts = build_text_array(
+            x.example for code, x in shapes if decode_shape(code)[0] not in self._patterns
+        )
+        amounts = texts.filter(match_amounts(texts))
+        keys = amounts.filter(extract_currencies(amounts).is_valid()).to_pylist()
+        return Change("that have a new currency", keys) if keys else None
+
     def _has_amounts(self) -> bool:
         """They have no shape, and their canonical form is exact."""
         column = self._column
-        patterns = {decode_shape(code)[0] for code in self._total.shapes} - self._patterns
-        if any("A" in item for item in patterns):  # such as USD 1007 after $1007
-            return False
         has_only_ranges = not (self._is_key or column.carried or column.given)
         return column.kind == "number" and (
             has_only_ranges or any("." in x for x in self._patterns)

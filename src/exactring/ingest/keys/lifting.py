@@ -123,11 +123,11 @@ class CarriedColumn:
     def _list_date_rows(self, rows: Rows) -> Rows:
         """rows are those of a day or a period. A day that was excluded separately stays."""
         days = sort_rows(build_rows(rows, rows, False))
-        if not self._contains_rows(rows).any():  # it may be a part of a longer period
+        if len(rows) == 1 or not self._contains_rows(rows).any():  # a part of a longer period
             rows = sort_rows(*map(self._list_form_rows, rows))
             rows = rows[~contains_rows(days, rows)]
-        # Reader version 5 stored a period as its single days.
-        return sort_rows(rows, days) if self._contains_rows(days).all() else rows
+        # Reader version 5 stored a period as its single days, of which some may be lifted.
+        return sort_rows(rows, days) if 2 * self._contains_rows(days).sum() > len(days) else rows
 
     def _list_form_rows(self, digest: Rows) -> Rows:
         """Return the rows of all values with the form of digest, which is one row."""

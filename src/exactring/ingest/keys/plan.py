@@ -62,6 +62,7 @@ class ColumnSummary(msgspec.Struct, frozen=True, kw_only=True):
     job_rows: DigestTable = DigestTable()  # of the values that only the parent's job has
     lifted_items: tuple[StoredExclusion, ...] = ()
     is_widened: bool = False
+    drops_profile: bool = False  # an earlier reader version described the keys as numbers
     has_job_ranges: bool = False  # which only the parent's job has
     padded_lifts: tuple[str, ...] = ()  # the texts like 007 that lifted an integer
 
@@ -278,7 +279,8 @@ def _plan_column(
         has_values = len(kept.table) + len(kept.job_rows) > 0
         stored = replace(stored, kind=kind, type=None, has_amount_digests=has_values)
         kept.stored, kept.has_integers = stored, False
-    if (had_amounts or stored.is_converted) and _has_amount_profile(plan, stored):
+    drops_profile = (had_amounts or stored.is_converted) and _has_amount_profile(plan, stored)
+    if drops_profile:
         stored = replace(stored, profile=None)
     try:
         for text in options.lifted_exclusions:
@@ -356,6 +358,7 @@ def _plan_column(
         new_value_count=count_values(given_rows[~contains_rows(table.load_rows(), given_rows)]),
         carries_missing=kept.excludes_missing,
         has_job_ranges=has_job_ranges,
+        drops_profile=drops_profile,
         padded_lifts=tuple(kept.padded_texts),
         value_rows=store_table(directory, [pairs]),
         job_rows=store_table(directory, [job_rows[~contains_rows(kept.lifted_rows, job_rows)]]),

@@ -14,6 +14,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from exactring.datasets.manifest import ColumnKind, ValueRules
+from exactring.datasets.stored_keys import ANY_CURRENCY
 from exactring.ingest.fit.inference import KindProfiles
 from exactring.ingest.keys.canonical import convert_valid_cells
 from exactring.ingest.keys.shapes import describe_forms
@@ -99,7 +100,10 @@ def infer_key_reading(plan: ReadPlan, name: str, sampled_texts: Collection[str])
     currency: str | None = ""
     if len(distinct) > 0 and not has_hyphens:
         currency = distinct[0].as_py() if len(distinct) == 1 else None
+    if kind == "number" and match_pattern(texts, r"\d[.,]\d")[is_amount].any():
+        currency = ANY_CURRENCY
     return KeyReading(
+        has_several_currencies=len(distinct) > 1,
         kind=kind,
         currency=currency,
         has_values=any(text != "0" for text in sampled_texts),

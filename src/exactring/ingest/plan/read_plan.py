@@ -61,6 +61,7 @@ class KeyReading(Struct, frozen=True, kw_only=True):
     kind: ColumnKind
     currency: str | None = None  # as in StoredKeyColumn
     has_values: bool = False
+    has_several_currencies: bool = False
     has_texts: bool = False  # a cell is no number
     has_padded_codes: bool = False  # it has integers like 007, and no fraction
     has_codes: bool = False  # cells like USD 1001 are identifiers, and not amounts

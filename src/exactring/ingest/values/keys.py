@@ -15,6 +15,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from exactring.datasets.manifest import ColumnKind, ValueRules
+from exactring.datasets.stored_keys import ANY_CURRENCY
 from exactring.ingest.sources.arrow_types import TICKS_PER_SECOND, has_text_type
 from exactring.ingest.sources.chunk import Column, Mask, convert_to_mask, convert_to_numpy
 from exactring.ingest.values.dates import list_date_formats, parse_format_fraction
@@ -119,6 +120,8 @@ def match_currency_codes(currencies: pa.Array) -> Mask:
 
 def match_other_currencies(amounts: pa.Array, expected: str) -> Mask:
     """Return which of amounts are codes in a column whose StoredKeyColumn.currency is expected."""
+    if expected == ANY_CURRENCY:
+        return match_pattern(amounts, HYPHENATED_CODE)
     currencies = extract_currencies(amounts)
     is_other = match_currency_codes(currencies)
     if expected:
