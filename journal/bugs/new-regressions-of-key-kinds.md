@@ -9,7 +9,7 @@
 | A feature of `USD -1001.50` became categorical | That space and minus sign | The same correction |
 | A week without codes lost the chance to convert `CAD-5007` of reader 5 | It stored a currency | A column with such earlier values stays undecided |
 | `evaluate` kept `00001007` beside an excluded integer key 1007 | It did not know the model's key type | It takes the type from the manifest |
-| `evaluate` dropped `7` for `007` in a feature that was numeric only without `007` | A stored feature counted as amounts | For a padded value, all cells decide, as for an inferred feature. A model does not say whether `--numeric` declared it, so `evaluate` keeps that `7` where `prepare --numeric` excludes it |
+| `evaluate` dropped `7` for `007` in a feature that was numeric only without `007` | A stored feature counted as amounts | For a padded value, all cells decide, as for an inferred feature. Scoring does not read the model's distinct keys, so for any other numeric feature it now keeps that `7`, where `prepare --preprocessing` and 20c8de82 exclude it. That is an expected failure |
 | Lifting a month of an excluded quarter lifted a separately excluded day | The fallback took every row of those days | It takes only those of periods |
 | A month of reader 5 that was repeated stayed after its lift | Only the new rows were lifted | Single days go too, if they cover the whole period |
 

@@ -312,6 +312,12 @@ def test_lift_of_a_month_takes_its_own_days_only(preparer):
     [
         ({"keys": ["id"]}, ["7", "8", "9"], "7", ["7", "007", "8", "9"], 2),
         ({}, ["7", "007", "8", "9"], "007", ["7", "007", "8", "9"], 3),
+        pytest.param(
+            *({}, ["6", "7", "8", "9"], "007", ["7", "007", "8", "9"], 2),
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="scoring has no distinct keys"
+            ),
+        ),
     ],
 )
 def test_evaluate_reads_padding_as_the_model_did(
