@@ -8,4 +8,4 @@
 
 **Test.** `test_paused_leader_counts_no_new_disk_as_a_voter`, `test_earlier_coordinator_shows_no_step_without_its_voters`, and the model check.
 
-**Cost.** With the default store and no backup, the replacement of most disks at once leaves `saved_step` null until `retire` or the last step.
+**Cost.** With the default store and no backup, the replacement of a read quorum of disks at once leaves `saved_step` null until `retire` or the last step.
