@@ -2,18 +2,21 @@
 
 import asyncio
 import threading
+import time
 from contextlib import asynccontextmanager, closing
 
 import msgspec
 import pytest
 from msgspec.structs import force_setattr
 
+from exactring.cluster.control import events
 from exactring.cluster.coordinator.candidate import Candidate
 from exactring.cluster.coordinator.job_guard import JobGuard
 from exactring.cluster.coordinator.leader_probe import LeaderProbe
 from exactring.cluster.coordinator.storage import CoordinatorStorage, EventLog
 from exactring.cluster.settings import CoordinatorSettings, RunSettings
 from exactring.cluster.store.election import EPOCH_KEY, RECORD_KEY, ControlStore
+from exactring.storage.directories import history
 from exactring.storage.directories.history import HistoryStore
 from exactring.system.locks import DirectoryLock
 from tests.support.cluster.coordinator_storage import JOB, MemoryBackend
@@ -127,3 +130,36 @@ def test_next_term_has_an_intact_job(storage, tmp_path):
 def test_epoch_outside_its_range_counts_as_lost(storage, backend, content):
     backend[EPOCH_KEY] = content
     assert asyncio.run(storage.read_epoch()) == 0
+
+
+@pytest.mark.parametrize(
+    "entry_delay_s",
+    [
+        0,
+        pytest.param(
+            0.5,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="the timeout covers the whole write"
+            ),
+        ),
+    ],
+)
+def test_slow_write_of_the_ledger_keeps_the_term(storage, tmp_path, monkeypatch, entry_delay_s):
+    """The write progresses with each entry, well within the disk timeout of 3 s."""
+    longer, encode_blocks = build_history(JOB, build_ledger(JOB)[:16]), history._encode_blocks
+
+    def encode_slowly(entries):
+        for entry in entries:
+            time.sleep(entry_delay_s)
+            yield from encode_blocks([entry])
+
+    async def record_history():
+        async with run_candidate(storage, tmp_path) as candidate:
+            driver, dispatched = await wait_until(lambda: candidate.driver), []
+            driver._failure_timeout_s, driver.dispatch = 0.5, dispatched.append
+            driver._perform_action(events.Record(longer), {})
+            await wait_until(lambda: driver.write_problem or events.Recorded() in dispatched)
+            return driver.write_problem
+
+    monkeypatch.setattr(history, "_encode_blocks", encode_slowly)
+    assert asyncio.run(record_history()) is None

@@ -3,6 +3,7 @@
 import pytest
 
 from exactring.cluster import protocol
+from exactring.cluster.control.copies.disk_space import compute_reserve
 from exactring.cluster.control.copies.inactive_runs import RETURN_WAIT, START_WAIT
 from exactring.storage.commit_record import MachineId, RetainedRun
 from tests.simulation.scaling import kill_machines
@@ -78,3 +79,18 @@ def test_sweep_leaves_room_for_the_archives_and_the_stable_copies(world):
 def test_sweep_reserves_nothing_for_the_archives_that_exist(world):
     for reserve in (request.reserve for request in world.requests.values()):
         assert reserve.later_byte_count < 5 * reserve.save_byte_count
+
+
+def test_peer_list_reserves_room_for_a_leave_of_half_the_machines(monkeypatch):
+    byte_counts, receive = {}, Worker.receive
+
+    def record_reserve(worker, connection, message):
+        if isinstance(message, protocol.Peers):
+            byte_counts[worker.host] = message.later_byte_count
+        receive(worker, connection, message)
+
+    monkeypatch.setattr(Worker, "receive", record_reserve)
+    leader = get_leader(create_steady_world(6, min_workers=3))
+    context, remaining = leader._context, leader._roster.list_usable()[:3]
+    reserve = compute_reserve(context, context.head_step, remaining)
+    assert min(byte_counts.values()) >= reserve.later_byte_count > 0

@@ -3,6 +3,8 @@
 import pytest
 
 from exactring.cluster.control.copies import return_wait
+from exactring.cluster.control.copies.disk_space import compute_reserve
+from exactring.cluster.control.membership.peer_lists import PeerLists
 from exactring.job.layout import STATE_BYTES_PER_VALUE, Layout
 from tests.simulation.scaling import (
     count_events,
@@ -20,6 +22,8 @@ from tests.support.simulation.correlated_faults import (
 )
 from tests.support.simulation.gray_failures import get_status
 from tests.support.simulation.handover import list_exit_codes, terminate_machines
+from tests.support.simulation.large_clusters import get_leader
+from tests.support.simulation.steady_worlds import create_steady_world
 
 
 def expect_failure(reason):
@@ -99,3 +103,11 @@ def test_stable_disk_with_low_space_keeps_the_only_stable_copy_until_it_has_move
     for _ in range(300):
         run_for(world, 0.1)
         assert all(stable_names.intersection(world.list_copies(6, chunk)) for chunk in chunks)
+
+
+@expect_failure("the reserve of a handover without a leader assumes that half of the machines stay")
+def test_peer_list_reserves_room_for_a_leave_of_most_machines():
+    leader = get_leader(create_steady_world(12, min_workers=3))
+    context, remaining = leader._context, leader._roster.list_usable()[:3]
+    reserve = compute_reserve(context, context.head_step, remaining)
+    assert PeerLists(leader._state)._count_later_bytes() >= reserve.later_byte_count

@@ -78,7 +78,8 @@ class PeerLists:
                     )
 
     def _count_later_bytes(self) -> int:
-        """Return the room that the job needs on each disk once its preemptible machines leave."""
+        """Return each disk's need once all preemptible and half of the other machines have left."""
         context, machines = self._context, list(self._roster.machines.values())
         stable = [machine for machine in machines if not machine.is_preemptible]
-        return compute_reserve(context, context.head_step, stable or machines).later_byte_count
+        remaining = (stable or machines)[::2]
+        return compute_reserve(context, context.head_step, remaining).later_byte_count
