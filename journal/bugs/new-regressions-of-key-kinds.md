@@ -18,6 +18,7 @@ A second test found five faults in those fixes:
 | What happened | Fix |
 |---|---|
 | `$1007` after `USD 1007` escaped its exclusion, and one `inf` turned on the check of shapes | The check for new letters is gone. A column whose first dataset has fractions drops any currency. Among other amounts, only a new currency is refused |
+| `evaluate` refused local midnights in a key of days, which `prepare` accepts (a lead of that test) | It takes that type too, unless the input has other times |
 | `EUR 1007.01` was excluded for the key `USD 1007.01` | A `--key` of amounts is refused once it has several currencies. Restated, it is text |
 | One currency code dropped the profile of upgraded integers, which hid changed keys | Without the profile, any lost record is a refusal |
 | A month of reader 5 could not be lifted after one of its days | A lifted day leaves every period. A period takes its single days if over half of them are excluded, so that many separate days go with it too |

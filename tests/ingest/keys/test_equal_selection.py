@@ -399,3 +399,14 @@ def test_month_of_reader_5_is_lifted_after_one_of_its_days(preparer, values):
     prepare_week(preparer, days, *values)
     assert len(prepare_week(preparer, days, lifted_exclusions=["id=2020-03-15"])) == 19
     assert prepare_week(preparer, days, lifted_exclusions=["id=2020-03"]) == []
+
+
+@pytest.mark.parametrize("has_midnights", [True, False])
+def test_evaluate_reads_local_midnights_as_the_days_of_its_model(preparer, has_midnights):
+    days = [f"2020-03-{day}" for day in range(10, 20)] * 4
+    preparer.prepare_inputs(write_keys(preparer, days), **ROLES)
+    model = api.load_model(train_bundle(preparer.output))
+    suffix = "T00:00:00+01:00" if has_midnights else "T10:30:00"
+    source = write_keys(preparer, [day + suffix for day in days])
+    filters = [exclude_values("id", "2020-03-15")]
+    assert model.evaluate(source, excluded_filters=filters).metrics.row_count == 36

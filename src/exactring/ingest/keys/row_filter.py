@@ -77,12 +77,14 @@ def build_row_filter(
     )
     settings = plan.dialect, plan.rules, engine
     read_plan = draft_plan(plan.sources, options, *settings, lambda _: None, stored=plan.stored)
-    integer_columns = tuple(
-        StoredKeyColumn(name=item.name, kind="number", type="integer")
+    typed_columns = tuple(
+        StoredKeyColumn(
+            name=item.name, kind="date" if item.type == "day" else "number", type=item.type
+        )
         for item in key_columns
-        if item.type == "integer"
+        if item.type in ("integer", "day")
     )
-    carried = CarriedExclusions(StoredExclusions(columns=integer_columns), Path())
+    carried = CarriedExclusions(StoredExclusions(columns=typed_columns), Path())
     # A feature may be numeric only because `prepare` excluded its one code like 007.
     padded_names = {
         normalize_name(item.column)
@@ -102,6 +104,15 @@ def build_row_filter(
             read_plan = resolve_selection_plan(scanned, read_evidence, select, engine)
             key_plan = resolve_key_plan(key_plan, read_plan, options, carried, directory, evidence)
             if has_same_readings(scanned, read_plan) and _inline_tables(key_plan) == inlined:
+                has_days = any(item.stored.type == "day" for item in key_plan.columns)
+                if has_days and any(item.has_invalid_cells for item in read_evidence):
+                    # Times are no days, and `evaluate` has no --allow-unmatched to accept them.
+                    untyped = [
+                        replace(x, type="instant") if x.type == "day" else x for x in key_columns
+                    ]
+                    return build_row_filter(
+                        plan, untyped, excluded_filters, excluded_rows, engine, warn
+                    )
                 _report_exclusions(key_plan, read_plan, options, evidence, warn)
                 break
         return RowFilter(_inline_tables(key_plan), replace(read_plan, sources=(), splits=()))
