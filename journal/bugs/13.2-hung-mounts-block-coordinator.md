@@ -14,3 +14,5 @@ The independent test of this fix found that a full disk at `--output` had become
 **Tests.** `test_hung_paths.py`, `test_an_output_on_a_full_or_read_only_disk_is_refused`.
 
 **Cost.** A hung mount delays the start by up to 16 s for each option.
+
+A leader now reads `--output` again before it begins a run. So the script for 13.5, which hangs the mount before that, no longer reaches an export. `test_a_mount_that_hangs_at_the_end_gives_exit_code_5` hangs it after the run's first record instead.

@@ -5,6 +5,7 @@ from contextlib import ExitStack
 
 import pytest
 
+from exactring.storage.directories.history import HistoryStore
 from tests.support.cli.job_edits import prepare_customers, write_customer_job
 from tests.support.commands import (
     COMMAND_TIMEOUT_S,
@@ -85,14 +86,18 @@ def test_a_coordinator_starts_during_an_outage_and_ends_after_it(
 
 
 @pytest.mark.parametrize("option", ["--output", "--validate"])
-def test_a_mount_that_hangs_at_the_end_gives_exit_code_5(job, mount, tmp_path, option):
+def test_a_mount_that_hangs_at_the_end_gives_exit_code_5(job, mount, tmp_path, monkeypatch, option):
+    monkeypatch.setenv("EXACTRING_FAILPOINTS", str(tmp_path))
+    (failpoint := tmp_path / "coordinator.after_record").write_text("block")
     with ExitStack() as stack:
         options = option, get_path(mount, option), "--exit-when-done", "--failure-timeout", 2
         coordinator, url = start_coordinator(stack, job, run := tmp_path / "run", *options)
-        wait_for_status(url, bool)
-        mount.with_suffix(".fault").write_text("hang")
         for name in "ab":
             start_machine(stack, url, tmp_path / name)
+        # No run begins while --output hangs, so its first record is written, and not yet published.
+        wait_until(HistoryStore(run).read_published_record, COMMAND_TIMEOUT_S)
+        mount.with_suffix(".fault").write_text("hang")
+        failpoint.unlink()
         assert coordinator.wait(COMMAND_TIMEOUT_S) == 5
     event = "export_failed" if option == "--output" else "validation_failed"
     assert "has not answered" in list_events(run, event)[-1]["reason"]
