@@ -4,8 +4,8 @@
 
 **Cause.** The first fix of 10.35 deleted the parts before the upload, and without fencing a running commit.
 
-**Fix.** The file is committed as the directory's only part, by the protocol of 10.15. Uploading an object of the directory's name first is no option: SeaweedFS refuses it. A commit whose copy the store refuses now also removes its marker, so the earlier output stays readable. On a file system, a failure moves the directory back.
+**Fix.** The file is committed as the directory's only part, by the protocol of 10.15. Uploading an object of the directory's name first is no option: SeaweedFS refuses it. A commit whose copy the store refuses now also removes its marker, so the earlier output stays readable; but not if a copy had a second attempt, since the next independent test let the first one end late. That test also left a file beside parts, so the command looks for parts again after its upload. On a file system, a failure moves the directory back.
 
-**Test.** The tests `*without_a_scheduler*` of `test_prediction_writers.py`.
+**Test.** The tests `*without_a_scheduler*` and the last two of `test_prediction_writers.py`.
 
 **Cost.** Such an output stays a directory.

@@ -11,7 +11,7 @@ import pytest
 from exactring import api
 from exactring.errors import ExactringError, InputError
 from exactring.object_store import parse_path
-from exactring.scoring import prediction_objects
+from exactring.scoring import prediction_objects, prediction_parts
 from tests.support.audit.rebuild import build_bundle
 from tests.support.object_store.remote_tasks import SCHEDULER, deny_deletions, use_thread_cluster
 from tests.support.s3_server import BUCKET, requires_s3
@@ -205,3 +205,35 @@ def test_part_above_the_limit_of_one_copy_is_copied_in_parts(
         (400, "InvalidRequest") if request.kind == "PUT" and "/part-" in request.key else None
     )
     assert write_scores(output, 0) == read_keys(server, output)
+
+
+def test_marker_stays_after_a_refused_copy_whose_first_attempt_may_still_end(
+    server, root, write_scores
+):
+    write_scores(output := root / "scores.parquet", 0)
+    faults = itertools.chain(["drop_request"], itertools.repeat((403, "QuotaExceeded")))
+    server.inject_fault = lambda x: next(faults) if x.kind == "PUT" and "/part-" in x.key else None
+    with pytest.raises(ExactringError, match="QuotaExceeded"):
+        write_scores(output, 1)
+    assert read_keys(server, output) is None
+
+
+def test_parts_that_appear_during_the_upload_of_one_file_are_replaced(
+    server, root, write_scores, monkeypatch
+):
+    def upload_and_add_part(*arguments, **options):
+        upload_output_file(*arguments, **options)
+        (output / f"part-00000-{'a' * 16}.parquet").write_bytes(output.read_bytes())
+
+    output, upload_output_file = root / "scores.parquet", prediction_parts.upload_output_file
+    monkeypatch.setattr("exactring.scoring.graph.MIN_GRAPH_BYTES", 1 << 30)
+    monkeypatch.setattr(prediction_parts, "upload_output_file", upload_and_add_part)
+    assert write_scores(output, 0, scheduler=None) == read_keys(server, output)
+    assert not output.is_nonempty_object()
+
+
+def test_directory_replaces_a_single_file(server, root, write_scores, monkeypatch):
+    monkeypatch.setattr("exactring.scoring.graph.MIN_GRAPH_BYTES", 1 << 30)
+    write_scores(output := root / "scores.parquet", 0, scheduler=None)
+    assert write_scores(output, 1) == read_keys(server, output)
+    assert not output.is_nonempty_object()

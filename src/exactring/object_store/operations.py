@@ -276,21 +276,35 @@ def write_object(
         client.put_object(Bucket=name.bucket, Key=name.key, Body=content, **(conditions or {}))
 
 
-def copy_object(source: ObjectVersion, target: ObjectName) -> None:
-    """Copy inside the store, in parts if one request may not."""
+def copy_object(source: ObjectVersion, target: ObjectName) -> bool:
+    """Copy inside the store, in parts if one request may not.
+
+    Return whether that took one request, so that no earlier attempt can still be under way.
+    """
     from boto3.s3.transfer import TransferConfig
 
     with open_client(str(target), WRITE_LIMITS) as client:
         origin = {"Bucket": source.name.bucket, "Key": source.name.key}
         if source.st_size <= MAX_COPY_BYTES:
-            client.copy_object(Bucket=target.bucket, Key=target.key, CopySource=origin)
-            return
+            response = client.copy_object(Bucket=target.bucket, Key=target.key, CopySource=origin)
+            return _is_first_attempt(response)
         config = TransferConfig(
             multipart_threshold=MAX_COPY_BYTES,
             multipart_chunksize=MAX_COPY_BYTES // 8,
             use_threads=False,
         )
         client.copy(origin, target.bucket, target.key, Config=config)
+        return False
+
+
+def is_first_attempt_refused(error: Exception) -> bool:
+    """Return whether the request that raised error has certainly had no effect."""
+    response = getattr(error.__cause__, "response", {})
+    return isinstance(error, RequestRefusedError) and _is_first_attempt(response)
+
+
+def _is_first_attempt(response: dict[str, Any]) -> bool:
+    return bool(response.get("ResponseMetadata", {}).get("RetryAttempts") == 0)
 
 
 def delete_object(name: ObjectName, conditions: dict[str, str] | None = None) -> None:

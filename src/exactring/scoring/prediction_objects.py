@@ -17,7 +17,7 @@ from exactring.object_store.client import (
     RequestRefusedError,
     UnsupportedRequestError,
 )
-from exactring.object_store.operations import copy_object, write_object
+from exactring.object_store.operations import copy_object, is_first_attempt_refused, write_object
 from exactring.object_store.temporary_objects import (
     discard_directories,
     is_deletion_allowed,
@@ -66,21 +66,23 @@ def _replace_objects(sources: Sequence[S3Path], output: S3Path) -> None:
     writer, directory = secrets.token_hex(8), sources[0].parent
     targets = [output / build_part_name(i, len(sources), writer) for i in range(len(sources))]
     (marker := output / f"{writer}-{INCOMPLETE_NAME}").write_bytes(_MARKER_CONTENT)
+    uncertain_targets = set[S3Path]()
     try:
         markers = {*_split_markers(_list_objects(output))[0]} - {marker}
         if not _has_sources(sources):  # or two commands would make each other fail
             raise build_conflict_error(output)
         discard_directories(directory.parent, directory)
         replaced = {*_split_markers(_list_objects(output))[1]}
-        _copy_objects(sources, targets)
+        _copy_objects(sources, targets, uncertain_targets)
         listed = _check_targets(sources, targets, output)
     except (ExactringError, FileNotFoundError) as error:
         has_sources = _has_sources(sources)
         if has_sources and not isinstance(error, RequestRefusedError):
-            raise  # a delayed copy may still add a part, so the marker stays
+            raise  # a repetition resumes
         discard_directories(directory)
         _delete_objects(path for path in _list_objects(output) if path.stem.endswith(writer))
-        marker.unlink()
+        if not uncertain_targets:  # else a delayed copy may still add a part
+            marker.unlink()
         if has_sources:
             raise
         raise build_conflict_error(output) from None
@@ -89,6 +91,13 @@ def _replace_objects(sources: Sequence[S3Path], output: S3Path) -> None:
     _delete_objects(replaced)
     if output.is_nonempty_object():
         output.unlink()
+        if output.is_nonempty_object():  # SeaweedFS keeps it while its name is a prefix of others
+            for paths in targets, markers, [marker], [output]:
+                _delete_objects(paths)
+            if output.is_nonempty_object():
+                raise build_conflict_error(output)
+            _replace_objects(sources, output)
+            return
     _delete_objects(markers)
     marker.unlink()
 
@@ -110,7 +119,7 @@ def _create_objects(sources: Sequence[S3Path], output: S3Path, empty_part: bytes
     if (actual := marker.read_bytes()) != content and not (is_complete and actual == empty_part):
         raise _build_permission_error(output)
     discard_directories(sources[0].parent.parent, sources[0].parent)
-    _copy_objects(sources, targets)
+    _copy_objects(sources, targets, set())
     if {*_check_targets(sources, targets, output)} != {marker, *targets}:
         raise build_conflict_error(output)
     marker.write_bytes(empty_part)
@@ -144,11 +153,23 @@ def _check_targets(
     return list(sizes)
 
 
-def _copy_objects(sources: Sequence[S3Path], targets: Sequence[S3Path]) -> None:
-    """The client copies, so that no request is under way when it returns or raises."""
+def _copy_objects(
+    sources: Sequence[S3Path], targets: Sequence[S3Path], uncertain_targets: set[S3Path]
+) -> None:
+    """uncertain_targets receives those for which a request without a response may still end."""
+
+    def copy_part(source: S3Path, target: S3Path) -> None:
+        uncertain_targets.add(target)
+        try:
+            if copy_object(source.stat(), target.object_name):
+                uncertain_targets.remove(target)
+        except ExactringError as error:
+            if is_first_attempt_refused(error):
+                uncertain_targets.remove(target)
+            raise
+
     with ThreadExecutor(_REQUEST_THREAD_COUNT, "copy") as executor:
-        versions, names = [x.stat() for x in sources], [x.object_name for x in targets]
-        list(executor.map(copy_object, versions, names))
+        list(executor.map(copy_part, sources, targets))
 
 
 def _delete_objects(paths: Iterable[S3Path]) -> None:

@@ -157,9 +157,14 @@ def write_single_file(output: Path) -> Iterator[BinaryIO]:
 
 
 def _upload_single_file(source: Path, output: S3Path) -> None:
-    if not _check_parts(output):
+    def has_parts() -> bool:
+        """Also beside an object of that name."""
+        return any(path.is_file() for path in output.iterdir()) and has_only_parts(output)
+
+    if not (_check_parts(output) or has_parts()):
         upload_output_file(output, source, is_exclusive=False)
-        return
+        if not has_parts():  # of a command that has committed meanwhile
+            return
     name = secrets.token_hex(8)
     open_temporary_directory(directory := _get_staging_prefix(output) / name)
     try:

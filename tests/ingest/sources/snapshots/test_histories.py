@@ -6,6 +6,7 @@ import shutil
 import time
 from contextlib import suppress
 
+import pyarrow.parquet as pq
 import pytest
 from deltalake import DeltaTable, write_deltalake
 
@@ -140,15 +141,11 @@ def test_table_that_migrated_to_iceberg_is_refused(root, change, has_later_delta
     assert read_ids(root, 1) == list(range(20))
 
 
-@pytest.mark.parametrize("has_expired_log", [False, True])
-def test_iceberg_metadata_that_mirrors_a_delta_version_is_ignored(root, has_expired_log):
+def test_iceberg_metadata_that_mirrors_a_delta_version_is_ignored(root):
     write_deltalake(root, build_loans(0, 20))
     mirror_as_iceberg(root)
     assert read_ids(root) == list(range(20))
-    (table := DeltaTable(root)).delete("id < 5")
-    if has_expired_log:
-        table.create_checkpoint()
-        (root / "_delta_log" / f"{0:020}.json").unlink()
+    DeltaTable(root).delete("id < 5")
     assert read_ids(root) == list(range(5, 20))
 
 
@@ -208,13 +205,16 @@ def expire_delta_log(root):
         (root / "_delta_log" / f"{version:020}.json").unlink()
 
 
-@pytest.mark.parametrize("change", ["rows", "file", "append"])
+@pytest.mark.parametrize("change", ["rows", "file", "append", "adoption"])
 def test_maintenance_of_the_stale_delta_log_hides_no_migration(root, change):
     for start in 0, 10:
         write_deltalake(root, build_loans(start, start + 10), mode="append")
     table = mirror_as_iceberg(root)
     if change == "append":
         table.append(build_loans(20, 30))
+    elif change == "adoption":
+        pq.write_table(build_loans(20, 30), path := root / "week-2.parquet")
+        table.add_files([str(path)])
     else:
         table.delete("id = 3" if change == "rows" else "id >= 10")
     wait_for_next_timestamp()

@@ -1,9 +1,10 @@
 """A table whose log or manifests were truncated is refused, although its library reads it."""
 
 import json
+import os
 import zlib
 from contextlib import suppress
-from datetime import timedelta
+from datetime import UTC, datetime, timedelta
 
 import pytest
 from deltalake import DeltaTable, write_deltalake
@@ -289,9 +290,13 @@ def test_truncated_replacement_of_a_table_is_refused(root):
     assert_truncations_refused(root, get_commit_path(root, 2), "no metaData|no remove action")
 
 
-def test_truncated_restoration_of_a_schema_is_refused(root):
+@pytest.mark.parametrize("is_by_time", [False, True])
+def test_truncated_restoration_of_a_schema_is_refused(root, is_by_time):
     write_deltalake(root, build_loans(0, 10))
+    info, *actions = read_commit(root, 0)
+    write_commit(root, 0, {"commitInfo": info["commitInfo"] | {"timestamp": 10**12}}, *actions)
+    os.utime(get_commit_path(root, 0), (10**9, 10**9))
     rows = build_loans(10, 20).append_column("term", [[36] * 10])
     write_deltalake(root, rows, mode="append", schema_mode="merge")
-    DeltaTable(root).restore(0)
+    DeltaTable(root).restore(datetime(2010, 1, 1, tzinfo=UTC) if is_by_time else 0)
     assert_truncations_refused(root, get_commit_path(root, 2), r"02\.json")

@@ -44,6 +44,7 @@ _SCHEMA_OPERATIONS = {
     *_REPLACING_OPERATIONS,
 }
 _OVERWRITE_PARAMETERS = {"mode", "partitionBy", "statsOnLoad"}  # another may limit what it replaces
+_MAX_COMMIT_DURATION_MS = 600_000
 _REWRITING_OPERATIONS = "DELETE", "UPDATE", "OPTIMIZE", "REORG"
 
 
@@ -197,12 +198,33 @@ def _check_restorations(commits: Mapping[int, Path], read_schema: Callable[[int]
         if b"RESTORE" not in (content := path.read_bytes()):
             continue
         info = _find_commit_info((actions := _parse_actions(content))[:1])
-        text = str((info.get("operationParameters") or {}).get("version"))
         if info.get("operation") != "RESTORE" or any("metaData" in action for action in actions):
             continue
-        is_replayed = text.isdecimal() and int(text) + 1 in commits
-        if is_replayed and read_schema(int(text)) != read_schema(version):
-            raise _build_commit_error(path, f"has no metaData action to restore version {text}")
+        candidates = _list_restored_versions(
+            info.get("operationParameters") or {}, commits, version
+        )
+        is_replayed = candidates and all(item + 1 in commits for item in candidates)
+        if is_replayed and read_schema(version) not in map(read_schema, candidates):
+            raise _build_commit_error(
+                path, f"has no metaData action to restore version {candidates[0]}"
+            )
+
+
+def _list_restored_versions(
+    parameters: Mapping[str, Any], commits: Mapping[int, Path], version: int
+) -> list[int]:
+    """A writer resolves a time by modification times, which are later than those of commitInfo."""
+    if (text := str(parameters.get("version"))).isdecimal():
+        return [int(text)]
+    if not (text := str(parameters.get("datetime"))).isdecimal():
+        return []
+    times_ms = {item: read_commit_time_ms(path) for item, path in commits.items() if item < version}
+    for last in sorted((item for item in times_ms if times_ms[item] <= int(text)), reverse=True)[
+        :1
+    ]:
+        is_uncertain = last > 0 and int(text) - times_ms[last] < _MAX_COMMIT_DURATION_MS
+        return [last, last - 1] if is_uncertain else [last]
+    return []
 
 
 def _parse_actions(content: bytes) -> list[dict[str, Any]]:

@@ -64,9 +64,10 @@ def _is_mirror(metadata: MetadataFile, log: DeltaLog, latest_files: list[DataFil
 
     *earlier_ms, changed_ms = metadata.change_times_ms or [metadata.updated_ms]
     index, has_only_appends = find_index(changed_ms), {*metadata.operations.values()} <= {"append"}
+    # Without the version that it may mirror, only a later creation shows that Delta is current.
     has_expired = bool(versions) and index < 0 < versions[0]
     if has_expired and delta.read_creation_time_ms(log) > metadata.updated_ms:
-        return True  # it was converted to Delta after its last change
+        return True
     # A mirror may lag, but it is not older than what Delta had at the mirror's previous change.
     first_index = find_index(earlier_ms[-1]) if earlier_ms else 0 if has_only_appends else index
     candidates = [*versions[max(0, first_index) : max(0, index) + 1][::-1][:_MAX_LAG_COUNT]]
@@ -79,13 +80,8 @@ def _is_mirror(metadata: MetadataFile, log: DeltaLog, latest_files: list[DataFil
             if log.first_version <= version < log.latest_version:
                 yield delta.read_version(log, version)
 
-    names, files = _describe_content(_list_iceberg_files(metadata.path, SnapshotChoice()))
-    if (names, files) in map(_describe_content, list_delta_files()):
-        return True
-    # Without the version that it mirrors: it has only adopted files, and written none below data/.
-    has_own_files = any((log.root / "data").resolve() in path.parents for path in files)
-    is_unchanged = has_only_appends and not has_own_files
-    return has_expired and is_unchanged and names == _describe_content(latest_files[:1])[0]
+    content = _describe_content(_list_iceberg_files(metadata.path, SnapshotChoice()))
+    return content in map(_describe_content, list_delta_files())
 
 
 def _describe_content(files: list[DataFile]) -> tuple[set[str], dict[Path, bytes]]:
