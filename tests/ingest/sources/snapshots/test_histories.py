@@ -251,3 +251,29 @@ def test_mirror_that_is_written_after_a_later_delta_commit_is_ignored(root, chan
     else:
         table.add_files([*uris])
     assert read_ids(root) == list(range(5, 10 if change == "first" else 20))
+
+
+@pytest.mark.parametrize("keeps_first_entry", [False, True])
+@pytest.mark.parametrize("change", ["rollback", "deletion"])
+def test_expiry_of_snapshots_hides_no_removal_of_the_last_load(root, change, keeps_first_entry):
+    write_deltalake(root, build_loans(0, 10))
+    table, uris = mirror_as_iceberg(root), {*DeltaTable(root).file_uris()}
+    first_id = table.current_snapshot().snapshot_id
+    write_deltalake(root, build_loans(10, 20), mode="append")
+    wait_for_next_timestamp()
+    table.add_files([*{*DeltaTable(root).file_uris()} - uris])
+    wait_for_next_timestamp()
+    if change == "rollback":
+        table.manage_snapshots().rollback_to_snapshot(first_id).commit()
+    else:
+        table.delete("id >= 10")
+        table.append(build_loans(0, 9).slice(0, 0))  # as an idle streaming job commits
+    kept_ids = first_id, table.current_snapshot().snapshot_id
+    expired_ids = [x.snapshot_id for x in table.snapshots() if x.snapshot_id not in kept_ids]
+    table.maintenance.expire_snapshots().by_ids(expired_ids).commit()
+    if not keeps_first_entry:  # Java's expiry drops all entries before a gap
+        metadata = json.loads((path := parse_uri(table.metadata_location)).read_text())
+        path.write_text(json.dumps(metadata | {"snapshot-log": metadata["snapshot-log"][-1:]}))
+    assert len(table.scan().to_arrow()) == 10
+    with pytest.raises(InputError, match="two histories that disagree"):
+        read_rows(root)

@@ -30,8 +30,9 @@ class MetadataFile(NamedTuple):
     table_uuid: str | None
     updated_ms: int
     predecessors: dict[str, int]  # the updated_ms of each, by its name
-    operations: dict[int, str | None]  # by snapshot ID
-    change_times_ms: list[int]  # at which each snapshot became the current one
+    snapshot_ids: set[int]
+    changed_ms: int  # when its snapshot became the current one
+    earliest_source_ms: int  # that snapshot cannot mirror another table's state before this time
     properties: dict[str, str]
 
 
@@ -51,7 +52,7 @@ def find_metadata(root: Path, snapshot_id: int | None) -> Path:
     """Return the latest file that has snapshot_id. Without one, the files must be one history."""
     files = read_histories(root)
     if snapshot_id is not None:
-        return next((x for x in files if snapshot_id in x.operations), files[0]).path
+        return next((x for x in files if snapshot_id in x.snapshot_ids), files[0]).path
     latest, *others = _list_heads(files)
     for other in others:
         names = f"{latest.path.name} and {other.path.name}"
@@ -107,13 +108,29 @@ def _read_summary(path: Path, version: _Version) -> MetadataFile:
         metadata.get("table-uuid"),
         metadata.get("last-updated-ms") or 0,
         predecessors,
-        {
-            x["snapshot-id"]: (x.get("summary") or {}).get("operation")
-            for x in metadata.get("snapshots") or ()
-        },
-        [item["timestamp-ms"] for item in metadata.get("snapshot-log") or ()],
+        {item["snapshot-id"] for item in metadata.get("snapshots") or ()},
+        *_date_last_change(metadata),
         metadata.get("properties") or {},
     )
+
+
+def _date_last_change(metadata: dict[str, Any]) -> tuple[int, int]:
+    """Return changed_ms and earliest_source_ms.
+
+    A mirror may lag, but not behind its own previous change. An expiry deletes entries of the log,
+    so that change counts only if it made the parent current.
+    """
+    if not (log := metadata.get("snapshot-log")):
+        return metadata.get("last-updated-ms") or 0, 0
+    snapshots = {item["snapshot-id"]: item for item in metadata.get("snapshots") or ()}
+    changed_ms, current = log[-1]["timestamp-ms"], snapshots.get(log[-1]["snapshot-id"], {})
+    if changed_ms > current.get("timestamp-ms", 0):  # a rollback
+        return changed_ms, changed_ms
+    if len(log) > 1 and log[-2]["snapshot-id"] == current.get("parent-snapshot-id"):
+        return changed_ms, log[-2]["timestamp-ms"]
+    summary = current.get("summary") or {}
+    adds_files = summary.get("operation") == "append" and int(summary.get("added-data-files", 0))
+    return changed_ms, 0 if adds_files else changed_ms
 
 
 def _list_heads(files: list[MetadataFile]) -> list[MetadataFile]:

@@ -62,14 +62,11 @@ def _is_mirror(metadata: MetadataFile, log: DeltaLog, latest_files: list[DataFil
             bisect.bisect(versions, time_ms, key=lambda x: read_commit_time_ms(log.commits[x])) - 1
         )
 
-    *earlier_ms, changed_ms = metadata.change_times_ms or [metadata.updated_ms]
-    index, has_only_appends = find_index(changed_ms), {*metadata.operations.values()} <= {"append"}
+    first_index, index = find_index(metadata.earliest_source_ms), find_index(metadata.changed_ms)
     # Without the version that it may mirror, only a later creation shows that Delta is current.
     has_expired = bool(versions) and index < 0 < versions[0]
     if has_expired and delta.read_creation_time_ms(log) > metadata.updated_ms:
         return True
-    # A mirror may lag, but it is not older than what Delta had at the mirror's previous change.
-    first_index = find_index(earlier_ms[-1]) if earlier_ms else 0 if has_only_appends else index
     candidates = [*versions[max(0, first_index) : max(0, index) + 1][::-1][:_MAX_LAG_COUNT]]
     if (text := metadata.properties.get("delta-version", "")).isdecimal():  # of UniForm
         candidates.insert(0, int(text))
