@@ -1,12 +1,16 @@
 """`predict` replaces its own earlier output, and no table that only resembles it."""
 
+import errno
+import os
+
 import pyarrow as pa
 import pyarrow.csv
 import pyarrow.parquet as pq
 import pytest
 
 from exactring import api
-from exactring.errors import InputError
+from exactring.errors import ExactringError, InputError
+from exactring.saved_state.outputs import check_own_file
 from tests.support.loan_runs import build_loans
 
 JOB = 'steps = 2\nglobal_batch_size = 32\ndata.path = "dataset"\nmodel.hidden_sizes = [8]\n'
@@ -75,3 +79,15 @@ def test_own_csv_output_with_line_breaks_in_its_keys_is_replaced(directory, tmp_
         api.write_predictions(
             directory / "run", inputs, tmp_path / "scores.csv", keys=['loan\n"id"'], reasons=1
         )
+
+
+def test_failed_stat_does_not_make_a_foreign_file_absent(tmp_path, monkeypatch):
+    def fail_stat(*_, **__):
+        raise OSError(errno.EIO, "injected")
+
+    (path := tmp_path / "report.html").write_text("notes")
+    with monkeypatch.context() as patch:
+        patch.setattr(type(path), "is_file", os.path.isfile)  # as from Python 3.14 on
+        patch.setattr(os, "stat", fail_stat)
+        with pytest.raises(ExactringError, match="injected"):
+            check_own_file(path, b"exactring")

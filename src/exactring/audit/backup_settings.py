@@ -15,7 +15,7 @@ from exactring.datasets.package import SIDECAR_NAMES, Package, read_dataset_pack
 from exactring.datasets.record_set_files import get_bitmap_name
 from exactring.errors import ExactringError
 from exactring.job.spec import hash_json
-from exactring.object_store import StoreUnavailableError
+from exactring.object_store import StoreUnavailableError, is_regular_file
 from exactring.saved_state.bundle import is_bundle
 from exactring.saved_state.run_files import RunFiles
 from exactring.storage.backups.shards import is_backup
@@ -73,7 +73,7 @@ def _probe_backup(path: Path) -> bool:
     """Return False if a job file or bundle has replaced the backup; raise if path is gone."""
     if is_backup(path):
         return True
-    if path.is_file() or is_bundle(path):
+    if is_regular_file(path) or is_bundle(path):
         return False
     raise FileNotFoundError(f"{path} has no backup")
 

@@ -28,6 +28,7 @@ from exactring.cluster.settings import (
     choose_recompute_fraction,
 )
 from exactring.errors import InputError
+from exactring.object_store import is_present
 from exactring.system.imports import shorten_imports
 from exactring.system.resources import choose_worker_threads
 
@@ -200,7 +201,7 @@ def run_coordinator(
         if is_replay and path is not None:
             raise InputError(f"{name} does not apply to a replay; pass --resume to train")
     if is_replay and validation_inputs:
-        if (parallel_interval_count or 1) > 1 or (run_directory / INTERVALS_FILE).exists():
+        if (parallel_interval_count or 1) > 1 or is_present(run_directory / INTERVALS_FILE):
             raise InputError("--validate needs a replay from start to end: --parallel-intervals 1")
         parallel_interval_count = 1
     if signing_key_path is not None and not (is_replay or output_directory):

@@ -23,7 +23,7 @@ from exactring.cluster.status import Status
 from exactring.cluster.validation_log import add_logged_results
 from exactring.compat.run_packages import RecordConverter
 from exactring.errors import InputError
-from exactring.object_store import parse_path
+from exactring.object_store import is_directory, is_present, parse_path
 from exactring.storage.backups.shards import is_backup
 from exactring.storage.backups.store import BackupStore
 from exactring.storage.blob_store import Copy, open_run_blobs, read_verified
@@ -92,8 +92,8 @@ class DirectoryReader:
     def __init__(self, directory: Path, credentials: Path | None = None) -> None:
         self.directory = directory
         self._credentials = credentials
-        has_history = (directory / "history").is_dir()
-        self._is_local_cluster = not has_history and (directory / MACHINES_DIRECTORY).is_dir()
+        has_history = is_directory(directory / "history")
+        self._is_local_cluster = not has_history and is_directory(directory / MACHINES_DIRECTORY)
         self._coordinator_directory = (
             directory if has_history else directory / COORDINATOR_DIRECTORY
         )
@@ -195,7 +195,7 @@ class DirectoryReader:
         record = HistoryStore(self.directory).read_published_record()
         # The coordinator may have exited before its answer to this request.
         has_stopped = record is not None and (record.stopped_at_unix_s or 0) >= started_at_unix_s
-        has_all_machines = (self.directory / MACHINES_DIRECTORY).is_dir()
+        has_all_machines = is_directory(self.directory / MACHINES_DIRECTORY)
         if status.state == "finished" or has_stopped or has_all_machines:
             return status
         raise UnavailableError(
@@ -227,13 +227,13 @@ class DirectoryReader:
 
     def _expects_coordinator(self) -> bool:
         """Return whether `train` or `coordinator` has locked the directory, and not a worker."""
-        has_history = (self.directory / "history").is_dir()
-        is_machine = has_history and not (self.directory / CLUSTER_FILE).exists()
+        has_history = is_directory(self.directory / "history")
+        is_machine = has_history and not is_present(self.directory / CLUSTER_FILE)
         return not is_machine and is_directory_locked(self.directory)
 
     def _is_coordinator_running(self) -> bool:
         directory = self._coordinator_directory
-        return (directory / CLUSTER_FILE).exists() and is_directory_locked(directory)
+        return is_present(directory / CLUSTER_FILE) and is_directory_locked(directory)
 
     def _require_stored_history(self, until_step: int | None) -> History:
         stored = self._read_stored_history()

@@ -21,7 +21,14 @@ from exactring.datasets.regular_files import (
 )
 from exactring.datasets.stored_lineage import LINEAGE_NAME
 from exactring.errors import InputError, MismatchError
-from exactring.object_store import AccessDeniedError, S3Path
+from exactring.object_store import (
+    AccessDeniedError,
+    S3Path,
+    is_directory,
+    is_present,
+    is_regular_file,
+    is_symbolic_link,
+)
 from exactring.system.files import walk_files
 from exactring.system.hashing import BackgroundHash
 
@@ -84,14 +91,16 @@ class HashingReader:
 
 
 def is_bundle(path: Path) -> bool:
-    return any((path / name).exists() for name in (SUMMARY_NAME, CHECKSUMS_NAME))
+    return any(is_present(path / name) for name in (SUMMARY_NAME, CHECKSUMS_NAME))
 
 
 def check_outside_bundles(path: Path, description: str) -> None:
     """Raise InputError if path is a bundle or below one. description names the option."""
     for directory in (path := path.resolve(), *path.parents):
         try:
-            is_found = all((directory / name).is_file() for name in (SUMMARY_NAME, "ledger.jsonl"))
+            is_found = all(
+                is_regular_file(directory / name) for name in (SUMMARY_NAME, "ledger.jsonl")
+            )
         except (AccessDeniedError, OSError):  # a policy's prefix ends here, or the write fails too
             return
         if is_found:
@@ -165,8 +174,8 @@ class BundleFiles:
 
     def read_optional_file(self, name: str) -> bytes:
         """Return no bytes if the file is neither listed nor present."""
-        is_present = name in self.checksums or (self.directory / name).exists()
-        return self.read_file(name) if is_present else b""
+        is_expected = name in self.checksums or is_present(self.directory / name)
+        return self.read_file(name) if is_expected else b""
 
     def check_listing(self, streamed_names: Set[str] = frozenset()) -> None:
         """Raise MismatchError for any extra file, or a missing one outside streamed_names."""
@@ -196,9 +205,9 @@ def list_file_names(directory: Path) -> set[str]:
     """Return the names that CHECKSUMS_NAME must list."""
     names = set()
     for path in directory.rglob("*") if isinstance(directory, S3Path) else walk_files(directory):
-        if path.is_symlink() or not (path.is_file() or path.is_dir()):
+        if is_symbolic_link(path) or not (is_regular_file(path) or is_directory(path)):
             raise MismatchError(f"{path} is not a regular file or directory")
-        if not path.is_file():
+        if not is_regular_file(path):
             continue
         # Path drops the empty and "." parts of an object's key.
         if isinstance(path, S3Path) and path.object_name != S3Path(*path.parts).object_name:
@@ -225,7 +234,7 @@ def _read_checksums(path: Path) -> dict[str, str]:
 
 
 def _refuse_link(path: Path) -> None:
-    if path.is_symlink():
+    if is_symbolic_link(path):
         raise MismatchError(f"{path} is a symbolic link, not a regular file or directory")
 
 

@@ -11,14 +11,14 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
-from exactring.object_store import S3Path
+from exactring.object_store import S3Path, is_directory
 from exactring.system.files import sync_directory
 
 INNER_STAGING_NAME = ".exactring.partial"
 
 
 def needs_inner_staging(target: Path) -> bool:
-    if isinstance(target, S3Path) or not target.is_dir():
+    if isinstance(target, S3Path) or not is_directory(target):
         return False
     is_mount_point = _read_mount_id(target) != _read_mount_id(target.parent)
     return is_mount_point or not os.access(target.parent, os.W_OK)
@@ -44,7 +44,7 @@ def list_content(directory: Path) -> list[Path]:
 def move_content(staging: Path, target: Path, last_name: str) -> None:
     """Move the entries of staging to target, in sorted order. last_name appears durably last."""
     for path in sorted(staging.iterdir(), key=lambda path: (path.name == last_name, path.name)):
-        if path.is_dir():
+        if is_directory(path):
             shutil.rmtree(target / path.name, ignore_errors=True)
         elif path.name == last_name:
             sync_directory(target)

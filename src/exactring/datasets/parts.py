@@ -14,7 +14,7 @@ import msgspec
 
 from exactring.datasets.regular_files import open_regular_file, read_regular_file
 from exactring.errors import InputError
-from exactring.object_store import S3Path, StoreUnavailableError
+from exactring.object_store import S3Path, StoreUnavailableError, is_regular_file
 from exactring.object_store.client import PROBE_LIMITS
 from exactring.object_store.operations import ObjectVersion, read_range, read_version
 from exactring.system.decoding import DECODE_ERRORS
@@ -87,7 +87,7 @@ class DatasetFile:
             size = min(stop - offset, extent.byte_count - skipped_bytes)
             assert size > 0, f"{offset=} is past the end of the file"
             path, file_offset = self._directory / extent.name, extent.file_offset + skipped_bytes
-            if self._part_directory and not path.is_file():
+            if self._part_directory and not is_regular_file(path):
                 path = self._part_directory / extent.name
             try:
                 contents.append(self._read_file_range(path, file_offset, size))
@@ -117,7 +117,7 @@ class DatasetFile:
 def locate_file(path: Path, byte_count: int, part_directory: Path | None = None) -> DatasetFile:
     """Return the records or keys that a dataset's manifest names as path."""
     try:
-        extents = None if path.is_file() else read_part_table(path.parent).get(path.name)
+        extents = None if is_regular_file(path) else read_part_table(path.parent).get(path.name)
     except OSError as error:
         raise InputError(f"cannot read dataset file: {error}") from error
     return DatasetFile(path, byte_count, extents, part_directory)

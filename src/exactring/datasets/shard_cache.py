@@ -21,6 +21,7 @@ from exactring.datasets.remote_dataset import MAX_REQUEST_BYTES, RemoteDataset
 from exactring.datasets.shard_kernels import read_shards
 from exactring.errors import InputError
 from exactring.job.arrays import Bytes, Int64Array
+from exactring.object_store import is_present
 from exactring.system.files import create_directory, open_output, write_durably
 from exactring.system.locks import wait_for_lock
 from exactring.system.resources import read_available_memory_bytes
@@ -52,7 +53,7 @@ def cache_metadata(directory: Path, source: Path, dataset_hash: str) -> PageRead
     """Copy the verified manifest and index from source, and delete another dataset's shards."""
     create_directory(directory)
     for path in (directory / name for name in METADATA_NAMES.values()):
-        if path.exists() and not (directory / _METADATA_LOCK_NAME).exists():
+        if is_present(path) and not is_present(directory / _METADATA_LOCK_NAME):
             raise InputError(f"the shard cache would overwrite {path}; use another --data-dir")
     with wait_for_lock(directory / _METADATA_LOCK_NAME):
         if reader := read_cached_metadata(directory, dataset_hash):
@@ -67,7 +68,7 @@ def cache_metadata(directory: Path, source: Path, dataset_hash: str) -> PageRead
 
 def delete_cached_shards(directory: Path) -> None:
     """Delete the shards and the metadata of a cache in directory, and no other file."""
-    if (directory / _METADATA_LOCK_NAME).exists():
+    if is_present(directory / _METADATA_LOCK_NAME):
         for path in list(directory.iterdir()):
             is_shard = path.stem.isdecimal() and path.suffix in (_SHARD_SUFFIX, ".part")
             if is_shard or path.name in METADATA_NAMES.values():
@@ -148,7 +149,7 @@ class ShardCache:
     def is_deleted(self) -> bool:
         """Return whether directory was deleted or emptied since cache_metadata."""
         names = _METADATA_LOCK_NAME, *METADATA_NAMES.values()
-        return not any((self.directory / name).exists() for name in names)
+        return not any(is_present(self.directory / name) for name in names)
 
     def delete_if_damaged(self, shard: int) -> None:
         """Verify all pages of shard, unless its file is absent or was verified as it is."""

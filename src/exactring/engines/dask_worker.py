@@ -18,6 +18,7 @@ from exactring.engines.engine import clear_shared_values
 from exactring.engines.releases import check_source_files
 from exactring.engines.shared_files import WorkerFiles, fetch_shared_file, worker_files
 from exactring.engines.task_objects import use_secret
+from exactring.object_store import is_present
 from exactring.system.allocator import release_task_memory, retain_task_memory
 from exactring.system.files import list_directory
 
@@ -84,7 +85,7 @@ def _limit_retained_memory(worker: Any) -> None:
 
 
 def list_missing_paths(paths: Sequence[Path], _worker: Any) -> list[Path]:
-    return [path for path in paths if not path.exists()]
+    return [path for path in paths if not is_present(path)]
 
 
 def delete_cache(engine_id: str, worker: Any) -> None:

@@ -28,7 +28,9 @@ from exactring.object_store import (
     AccessDeniedError,
     S3Path,
     is_directory,
+    is_present,
     is_regular_file,
+    is_symbolic_link,
 )
 from exactring.object_store.client import open_client
 from exactring.object_store.exclusive_upload import DirectoryUpload
@@ -224,14 +226,14 @@ def get_temporary_root(identity: str) -> Path:
 def lock_work_directory(root: Path) -> Iterator[Path]:
     """root outlives an interruption or an I/O error if it has a checkpoint, but nothing else."""
     create_directory(root)
-    if root.is_symlink() or root.stat().st_uid != os.getuid():
+    if is_symbolic_link(root) or root.stat().st_uid != os.getuid():
         raise InputError(f"{root} is a link or another user's directory; delete it")
     with closing(DirectoryLock(root)):
         try:
             yield root
         except BaseException as error:
             is_resumable = is_io_error(error) or not isinstance(error, Exception)
-            if not (is_resumable and (root / CHECKPOINT_NAME).exists()):
+            if not (is_resumable and is_present(root / CHECKPOINT_NAME)):
                 _delete_work_directory(root)
             raise
         _delete_work_directory(root)

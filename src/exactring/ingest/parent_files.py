@@ -42,6 +42,7 @@ from exactring.ingest.values.dates import (
 from exactring.ingest.values.keys import match_amounts
 from exactring.ingest.values.numbers import match_pattern
 from exactring.ingest.values.text import build_text_array
+from exactring.object_store import is_directory, is_present
 
 _BUNDLE_SUBDIRECTORY = "preprocessing"
 _OTHER_VALUE = (
@@ -68,7 +69,7 @@ class ParentFiles:
     """directory is a dataset, a bundle or a bundle's preprocessing, of any format."""
 
     def __init__(self, directory: Path) -> None:
-        has_subdirectory = (directory / _BUNDLE_SUBDIRECTORY).is_dir()
+        has_subdirectory = is_directory(directory / _BUNDLE_SUBDIRECTORY)
         self.directory = directory / _BUNDLE_SUBDIRECTORY if has_subdirectory else directory
         self.is_in_bundle = has_subdirectory or (
             directory.name == _BUNDLE_SUBDIRECTORY and is_bundle(directory.parent)
@@ -78,7 +79,7 @@ class ParentFiles:
         self.manifest = read_manifest(self.directory)
         required_name = INDEX_NAME if self.manifest.format_version == 1 else LINEAGE_NAME
         paths = directory / required_name, directory / EXCLUSIONS_NAME
-        if not (self.is_in_bundle or any(path.exists() for path in paths)):
+        if not (self.is_in_bundle or any(is_present(path) for path in paths)):
             raise InputError(
                 f"--preprocessing {directory} has no {required_name}, so it may lack its "
                 "exclusions too; pass a complete dataset or bundle"

@@ -8,7 +8,9 @@ from exactring.object_store.client import (
 from exactring.object_store.paths import (
     S3Path,
     is_directory,
+    is_present,
     is_regular_file,
+    is_symbolic_link,
     join_path,
     parse_path,
 )
@@ -19,7 +21,9 @@ __all__ = [
     "S3Path",
     "StoreUnavailableError",
     "is_directory",
+    "is_present",
     "is_regular_file",
+    "is_symbolic_link",
     "join_path",
     "parse_path",
 ]

@@ -64,6 +64,17 @@ def is_regular_file(path: Path) -> bool:
     return (status := find_file(path)) is not None and stat.S_ISREG(status.st_mode)
 
 
+def is_present(path: Path) -> bool:
+    """Like Path.exists, but any error other than the absence of path is raised."""
+    return path.exists() if isinstance(path, S3Path) else find_file(path) is not None
+
+
+def is_symbolic_link(path: Path) -> bool:
+    """Like Path.is_symlink, but any error other than the absence of path is raised."""
+    status = None if isinstance(path, S3Path) else find_file(path, follow_symlinks=False)
+    return status is not None and stat.S_ISLNK(status.st_mode)
+
+
 def is_special_file(path: Path) -> bool:
     """Return whether path exists, and is neither a regular file nor a directory."""
     status = None if isinstance(path, S3Path) else find_file(path)

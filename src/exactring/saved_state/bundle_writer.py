@@ -15,6 +15,7 @@ from exactring.system.hashing import BackgroundHash
 Contents = Iterable[bytes | memoryview]
 
 PART_BYTES = 16 << 20  # of the first parts of an upload
+MIN_STREAMED_BYTES = 16 << 20  # a smaller file is staged, if it fits one part
 _UPLOAD_THREAD_COUNT = 6  # for each file
 _SYNC_INTERVAL_BYTES = 64 << 20
 
@@ -22,7 +23,7 @@ _SYNC_INTERVAL_BYTES = 64 << 20
 class BundleWriter:
     """The caller writes the small files to directory. Thread-safe for distinct names.
 
-    With upload, a file of write_file goes to the object store, unless it fits one part.
+    With upload, a file of write_file goes to the object store, unless it is small.
     """
 
     def __init__(self, directory: Path, upload: DirectoryUpload | None = None) -> None:
@@ -76,7 +77,7 @@ class BundleWriter:
     def _upload_file(self, name: str, contents: Contents) -> None:
         assert self._upload is not None
         parts = _join_parts(contents)
-        if len(first_part := next(parts, b"")) < PART_BYTES:
+        if len(first_part := next(parts, b"")) < min(MIN_STREAMED_BYTES, PART_BYTES):
             self._store_file(name, [first_part])
             return
         stream, items = self._upload.start_stream(name), itertools.chain([first_part], parts)

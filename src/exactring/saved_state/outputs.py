@@ -19,7 +19,7 @@ from exactring.datasets.output_directories import (
     needs_inner_staging,
 )
 from exactring.errors import InputError
-from exactring.object_store import S3Path
+from exactring.object_store import S3Path, is_directory, is_present, is_regular_file
 from exactring.object_store.exclusive_upload import DirectoryUpload, upload_output_file
 from exactring.saved_state.bundle import SUMMARY_NAME, Bundle
 from exactring.saved_state.bundle_writer import BundleWriter
@@ -57,8 +57,8 @@ def check_output_file(
     """
     if path.suffix.lower() not in suffixes:
         raise InputError(f"--output {path} must end with {' or '.join(suffixes)}")
-    is_own_directory = is_replaceable and path.is_dir() and is_replaceable(path)
-    if path.exists() and not (path.is_file() or is_own_directory):
+    is_own_directory = is_replaceable and is_directory(path) and is_replaceable(path)
+    if is_present(path) and not (is_regular_file(path) or is_own_directory):
         raise InputError(f"--output {path} exists and is not a regular file")
     check_outside_bundles(path.resolve().parent, f"--output {path}")
     for input_path in inputs:
@@ -70,7 +70,7 @@ def check_output_file(
 def check_own_file(path: Path, signature: bytes) -> None:
     """Refuse a file unless it is empty, or signature matches its start or its end."""
     with report_write_errors(path):
-        if not path.is_file():
+        if not is_regular_file(path):
             return
         with path.open("rb") as file:
             start = file.read(_SIGNATURE_RANGE_BYTES)
@@ -103,7 +103,7 @@ def write_output_file(path: Path, is_exclusive: bool = False) -> Iterator[Binary
                     _copy_file(spool, path, is_exclusive)
             except FileExistsError:
                 spool.seek(0)
-                if not (path.is_file() and path.read_bytes() == spool.read()):
+                if not (is_regular_file(path) and path.read_bytes() == spool.read()):
                     raise InputError(
                         f"--output {path} exists with other content; remove it or choose another "
                         "name"
@@ -155,7 +155,9 @@ def _link_file(file: BinaryIO, path: Path, is_exclusive: bool) -> bool:
 def find_written_bundle(directory: Path) -> Bundle | None:
     """Return the bundle in directory, unverified, if its last file has been written."""
     with report_write_errors(directory):
-        is_written = all((directory / name).is_file() for name in (CHECKSUMS_NAME, SUMMARY_NAME))
+        is_written = all(
+            is_regular_file(directory / name) for name in (CHECKSUMS_NAME, SUMMARY_NAME)
+        )
     return Bundle(directory) if is_written else None
 
 
@@ -231,12 +233,12 @@ def _stage_inside(target: Path) -> Iterator[BundleWriter]:
 
 def _has_other_content(target: Path) -> bool:
     if not isinstance(target, S3Path):
-        if not (target / INNER_STAGING_NAME).is_dir():
-            return target.exists() and (not target.is_dir() or bool(list_content(target)))
+        if not is_directory(target / INNER_STAGING_NAME):
+            return is_present(target) and (not is_directory(target) or bool(list_content(target)))
     elif target.is_nonempty_object():
         return True
     is_local = not isinstance(target, S3Path)
-    paths = walk_files(target) if is_local else (x for x in target.rglob("*") if x.is_file())
+    paths = walk_files(target) if is_local else (x for x in target.rglob("*") if is_regular_file(x))
     names = [path.relative_to(target).as_posix() for path in paths]
     if isinstance(target, S3Path) and names and SUMMARY_NAME not in names:
         return True

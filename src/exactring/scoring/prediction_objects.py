@@ -11,7 +11,7 @@ from collections.abc import Iterable, Mapping, Sequence
 from contextlib import suppress
 
 from exactring.errors import ExactringError, InputError
-from exactring.object_store import S3Path
+from exactring.object_store import S3Path, is_regular_file
 from exactring.object_store.client import (
     PreconditionError,
     RequestRefusedError,
@@ -126,7 +126,7 @@ def _create_objects(sources: Sequence[S3Path], output: S3Path, empty_part: bytes
 
 
 def _list_objects(output: S3Path) -> list[S3Path]:
-    return sorted(path for path in output.iterdir() if path.is_file())
+    return sorted(path for path in output.iterdir() if is_regular_file(path))
 
 
 def _list_contents(paths: Iterable[S3Path]) -> list[tuple[int, str]]:

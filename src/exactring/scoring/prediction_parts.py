@@ -18,7 +18,7 @@ from exactring.engines.engine import Engine
 from exactring.engines.shared_files import create_task_directory
 from exactring.errors import InputError
 from exactring.ingest.dataset_output import apply_directory_mode, is_io_error
-from exactring.object_store import S3Path, is_directory
+from exactring.object_store import S3Path, is_directory, is_regular_file
 from exactring.object_store.exclusive_upload import upload_output_file
 from exactring.object_store.temporary_objects import (
     discard_directories_or_warn,
@@ -159,7 +159,7 @@ def write_single_file(output: Path) -> Iterator[BinaryIO]:
 def _upload_single_file(source: Path, output: S3Path) -> None:
     def has_parts() -> bool:
         """Also beside an object of that name."""
-        return any(path.is_file() for path in output.iterdir()) and has_only_parts(output)
+        return any(is_regular_file(path) for path in output.iterdir()) and has_only_parts(output)
 
     if not (_check_parts(output) or has_parts()):
         upload_output_file(output, source, is_exclusive=False)

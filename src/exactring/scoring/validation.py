@@ -28,7 +28,7 @@ from exactring.errors import ExactringError, InputError
 from exactring.ingest.lineage import hash_sources
 from exactring.job.arrays import Batch
 from exactring.job.spec import Job
-from exactring.object_store import parse_path
+from exactring.object_store import is_present, parse_path
 from exactring.object_store.transient_errors import is_transient_error
 from exactring.saved_state.sources import ClusterSource
 from exactring.scoring.loaded_model import require_dataset_hash
@@ -47,7 +47,7 @@ _logger = logging.getLogger(__name__)
 def enable_validation(run: RunSettings, run_directory: Path, inputs: Sequence[Path]) -> RunSettings:
     """Return run with inputs. Raises InputError if their first rows cannot be evaluated."""
     require_dataset_hash(run.job)
-    if not (run_directory / "history").exists():  # a restarted coordinator must lead at once
+    if not is_present(run_directory / "history"):  # a restarted coordinator must lead at once
         try:
             call_with_probes(inputs, partial(_check_first_rows, run, run_directory, inputs))
         except (ExactringError, OSError) as error:

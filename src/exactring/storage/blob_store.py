@@ -16,7 +16,7 @@ from typing import BinaryIO
 
 from exactring.datasets.regular_files import InvalidFileError, open_regular_file
 from exactring.errors import ExactringError
-from exactring.object_store import S3Path
+from exactring.object_store import S3Path, is_symbolic_link
 from exactring.storage.content_checks import read_file_version
 from exactring.storage.page_cache import evict_cached_pages
 from exactring.system.files import (
@@ -234,7 +234,7 @@ class BlobStore:
         So do the blobs that were written from cutoff_unix_s on.
         """
         with suppress(OSError):
-            for blob_hash, path in [] if self.directory.is_symlink() else self._list_files():
+            for blob_hash, path in [] if is_symbolic_link(self.directory) else self._list_files():
                 is_used = blob_hash in retained_hashes and (
                     path.name == blob_hash or not self.has_blob(blob_hash)
                 )

@@ -44,7 +44,7 @@ def find_file(path: Path, follow_symlinks: bool = True) -> os.stat_result | None
     """
     try:
         return path.stat(follow_symlinks=follow_symlinks)
-    except (FileNotFoundError, NotADirectoryError):
+    except (FileNotFoundError, NotADirectoryError, ValueError):  # the last for a null byte
         return None
 
 

@@ -11,7 +11,7 @@ from pathlib import Path
 from typing import BinaryIO
 
 from exactring.errors import InputError
-from exactring.system.files import create_directory, open_output
+from exactring.system.files import create_directory, find_file, open_output
 
 LOCK_FILE = "lock"
 # A killed predecessor keeps its lock until the kernel has torn it down.
@@ -28,7 +28,7 @@ class DirectoryLock:
         self.directory, self._owner_pid = directory, os.getpid()
         try:
             for kind in _READ_ONLY_KINDS:
-                if (directory / f"{kind}.json").is_file():
+                if find_file(directory / f"{kind}.json"):
                     raise InputError(
                         f"{directory} is a {kind}, and cannot hold a run's state; "
                         "to resume it, pass it as JOB with another directory"

@@ -28,7 +28,7 @@ from exactring.job.layout import Layout
 from exactring.job.spec import DEFAULT_OBJECTIVE, Constraint, Direction, Job, JobPaths
 from exactring.job.targets import list_target_counts
 from exactring.numerics.sampling.excluded_records import collect_excluded_records
-from exactring.object_store import S3Path
+from exactring.object_store import S3Path, is_directory
 from exactring.saved_state.outputs import check_own_file, write_output_file
 from exactring.tuning.large_batch import choose_batch_factor, scale_job
 from exactring.tuning.settings import (
@@ -208,7 +208,7 @@ def format_toml_value(value: object) -> str:
 
 
 def check_output_path(output_path: Path, input_directory: Path, input_kind: str) -> None:
-    if output_path.is_dir():
+    if is_directory(output_path):
         raise InputError(f"--output {output_path} exists and is a directory")
     check_own_file(output_path, rb"\A# Written by `exactring init")  # before any trial
     if output_path.resolve().is_relative_to(input_directory.resolve()):

@@ -25,6 +25,7 @@ from exactring.cluster.processes import start_module
 from exactring.cluster.run_reader import DirectoryReader
 from exactring.cluster.status import Status
 from exactring.errors import ExactringError, InputError
+from exactring.object_store import is_present
 from exactring.storage.directories.run_directory import (
     CLUSTER_FILE,
     LOG_FILE,
@@ -53,7 +54,7 @@ def run_local_cluster(
     directory = settings.run_directory
     if settings.credentials is not None:
         load_client_context(settings.credentials)
-    if (directory / "history").exists():
+    if is_present(directory / "history"):
         raise InputError(f"{directory} belongs to `coordinator`, `worker` or `export`")
     with ExitStack() as stack:
         stack.enter_context(closing(DirectoryLock(directory)))

@@ -30,7 +30,7 @@ from exactring.cluster.network.credentials import (
 from exactring.cluster.settings import WorkerSettings
 from exactring.compat.directories.migration import migrate_directory
 from exactring.errors import IncompleteHandoverError, InputError, build_error
-from exactring.object_store import RequestRefusedError, StoreUnavailableError
+from exactring.object_store import RequestRefusedError, StoreUnavailableError, is_directory
 from exactring.object_store.transient_errors import reclassify_disk_faults
 from exactring.storage.directories.history import HistoryStore
 from exactring.storage.directories.run_directory import COORDINATOR_DIRECTORY, MACHINES_DIRECTORY
@@ -177,7 +177,7 @@ def _check_settings(settings: WorkerSettings) -> None:
 
 def _is_dataset_missing(dataset: Path) -> bool:
     try:
-        return not dataset.is_dir()
+        return not is_directory(dataset)
     except RequestRefusedError:
         raise
     except StoreUnavailableError:

@@ -25,6 +25,7 @@ from exactring.cluster.network.credentials import (
 from exactring.datasets.bundle_files import check_outside_bundles
 from exactring.datasets.output_directories import lock_directory
 from exactring.errors import InputError
+from exactring.object_store import is_directory, is_present
 from exactring.system.files import create_directory, sync_directory, sync_file
 
 VALIDITY = timedelta(days=3650)
@@ -59,11 +60,11 @@ def _write_files(output_directory: Path, contents: dict[str, bytes]) -> None:
     paths = [output_directory / name for name in contents]
     marker_path = output_directory / f".{paths[0].name}.partial"
     try:
-        if not output_directory.is_dir():
+        if not is_directory(output_directory):
             create_directory(output_directory)
         with lock_directory(output_directory.resolve()):
             if not _has_equivalent_files(output_directory, contents):
-                for path in () if marker_path.exists() else filter(os.path.lexists, paths):
+                for path in () if is_present(marker_path) else filter(os.path.lexists, paths):
                     raise InputError(
                         f"{path} exists, but not with intact credentials for these hosts; it is "
                         "never overwritten"
@@ -71,7 +72,7 @@ def _write_files(output_directory: Path, contents: dict[str, bytes]) -> None:
                 marker_path.touch()
                 sync_directory(output_directory)
                 _replace_files(dict(zip(paths, contents.values(), strict=True)))
-            if marker_path.exists():  # a directory that needs no change may be read-only
+            if is_present(marker_path):  # a directory that needs no change may be read-only
                 sync_directory(output_directory)
                 marker_path.unlink()
                 sync_directory(output_directory)

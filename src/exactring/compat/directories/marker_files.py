@@ -9,6 +9,7 @@ from typing import TypeVar
 from msgspec import Struct
 from msgspec.structs import replace
 
+from exactring.object_store import is_present
 from exactring.storage.checksummed_json import decode_value
 from exactring.storage.commit_record import DeletedRun
 from exactring.storage.directories.machine_record import (
@@ -92,7 +93,7 @@ def convert_marker_files(directory: Path, delete_caches: Callable[[], None]) -> 
 def _add_switch(record: MachineRecord, directory: Path, reader: _MarkerReader) -> MachineRecord:
     if (request := reader.read_value(directory / "switch.json", _SwitchRequest)) is None:
         return record
-    is_moved = (directory / RUNS_DIRECTORY / request.current_name / HISTORY_DIRECTORY).exists()
+    is_moved = is_present(directory / RUNS_DIRECTORY / request.current_name / HISTORY_DIRECTORY)
     return replace(record, switch=RunSwitch(request.current_name, request.next_name, is_moved))
 
 

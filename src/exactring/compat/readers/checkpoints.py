@@ -19,6 +19,7 @@ from exactring.engines.parallel import OrderedPool
 from exactring.engines.task_runner import is_checkpoint_due, read_checked_file, write_checked_file
 from exactring.ingest.dataset_output import CHECKPOINT_NAME
 from exactring.ingest.sources.chunk import ReadCursor
+from exactring.object_store import is_present
 from exactring.system.decoding import DECODE_ERRORS
 from exactring.system.files import create_directory, sync_directory
 
@@ -67,7 +68,7 @@ class Checkpoints:
         """Move the checkpoint back to the start of the first pass, whose state is name."""
         self._restored = None
         del self._owners[name]
-        if (self._root / CHECKPOINT_NAME).exists():
+        if is_present(self._root / CHECKPOINT_NAME):
             self._save_checkpoint(None, ())
         self._restore_files({})
 
@@ -76,7 +77,7 @@ class Checkpoints:
         self._restored = None
         del self._owners[name]
         self._directories.remove(directory)
-        if (self._root / CHECKPOINT_NAME).exists() or self._is_due():
+        if is_present(self._root / CHECKPOINT_NAME) or self._is_due():
             self._save_checkpoint(None, self._directories)
         shutil.rmtree(directory)
 

@@ -32,7 +32,7 @@ from exactring.ingest.encode.group_writer import (
 from exactring.ingest.sources.chunk import Mask
 from exactring.ingest.sources.lines import clear_texts, encode_lines
 from exactring.job.arrays import Batch, Bytes, Int64Array
-from exactring.object_store import S3Path
+from exactring.object_store import S3Path, is_regular_file
 from exactring.object_store.exclusive_upload import upload_immutable_file
 from exactring.system.files import open_output, sync_directory, sync_file
 
@@ -145,7 +145,7 @@ def write_part(plan: PartPlan, first_index: int, chunks: Iterable[PackedRows]) -
 def has_part_files(plan: PartPlan, summary: PartSummary) -> bool:
     """Return whether the parts of summary, from an interrupted command, can be committed."""
     return all(
-        name.startswith(f"part-{plan.name_prefix}") and (plan.part_directory / name).is_file()
+        name.startswith(f"part-{plan.name_prefix}") and is_regular_file(plan.part_directory / name)
         for name in filter(None, (file.part_name for file in summary.files))
     )
 

@@ -188,7 +188,7 @@ def _list_objects(directory: S3Path) -> dict[Path, list[Path]]:
     listings: dict[Path, list[Path]] = {directory: []}
     for path in directory.rglob("*"):
         listings.setdefault(path.parent, []).append(path)
-        if path.is_dir():
+        if is_directory(path):
             listings.setdefault(path, [])
     return listings
 

@@ -6,6 +6,7 @@ from collections.abc import Sequence
 from exactring.engines.engine import Engine
 from exactring.errors import InputError
 from exactring.ingest.sources.listing import Source
+from exactring.object_store import is_present
 
 _CHECKED_FILE_COUNT = 16
 
@@ -24,5 +25,5 @@ def locate_sources(sources: Sequence[Source], engine: Engine) -> list[Source]:
         for x in sources
     ]
     checked = *sources[:: 1 + len(sources) // _CHECKED_FILE_COUNT], *sources[-1:]
-    engine.check_paths(item.path for item in checked if item.path.exists())
+    engine.check_paths(item.path for item in checked if is_present(item.path))
     return sources

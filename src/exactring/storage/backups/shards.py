@@ -12,7 +12,7 @@ import msgspec
 
 from exactring.datasets.regular_files import MAX_DOCUMENT_BYTES, InvalidFileError, read_regular_file
 from exactring.errors import ExactringError
-from exactring.object_store import S3Path
+from exactring.object_store import S3Path, is_regular_file, is_symbolic_link
 from exactring.object_store.client import PreconditionError
 from exactring.storage.checkpoints.file_deletion import compile_file_pattern
 from exactring.storage.checkpoints.manifest import hash_chunk_state, hash_manifest, split_hashes
@@ -46,7 +46,7 @@ class ShardIndex(msgspec.Struct, frozen=True):
 
 
 def is_backup(path: Path) -> bool:
-    if (path / MARKER_NAME).is_file():
+    if is_regular_file(path / MARKER_NAME):
         return True
     with suppress(OSError, ExactringError):  # the manifests have all that a lost marker had
         return any(map(MANIFEST_NAME.fullmatch, list_files(path / MANIFESTS_NAME)))
@@ -103,7 +103,7 @@ class ShardStore:
         The user's own files in the step's directory stay, and so does that directory.
         """
         directory = self.get_step_directory(step)
-        files = {} if directory.is_symlink() else self.list_step_files(step, "*")
+        files = {} if is_symbolic_link(directory) else self.list_step_files(step, "*")
         paths = *files.values(), *ledger_paths
         for path in sorted(paths, key=lambda item: item.suffix == CANCELLATION_SUFFIX):
             self.delete_file(path)
@@ -227,7 +227,7 @@ def _get_cancellation_name(shard_name: str) -> str:
 
 def _has_size(path: Path, byte_count: int) -> bool:
     try:
-        return path.is_file() and path.stat().st_size == byte_count <= MAX_SHARD_FILE_BYTES
+        return is_regular_file(path) and path.stat().st_size == byte_count <= MAX_SHARD_FILE_BYTES
     except FileNotFoundError:  # the leader has deleted the step since the listing
         return False
 

@@ -22,7 +22,7 @@ from exactring.errors import ExactringError, InputError, MismatchError
 from exactring.job.hashes import hash_job, hash_job_settings
 from exactring.job.revision import find_revision_problem
 from exactring.job.spec import Job
-from exactring.object_store import S3Path
+from exactring.object_store import S3Path, is_regular_file
 from exactring.storage.backups.shards import (
     CHECKPOINTS_NAME,
     MANIFEST_NAME,
@@ -617,7 +617,7 @@ class BackupStore:
         name, directory = f"{archive.manifest_hash}.index", self.checkpoints.get_step_directory
         if own_names := list_files(directory(archive.step), "*.index"):
             return name not in own_names
-        return any((path / name).is_file() for _, path in self._list_steps(CHECKPOINTS_NAME))
+        return any(is_regular_file(path / name) for _, path in self._list_steps(CHECKPOINTS_NAME))
 
     def _read_ledger(self, record: CommitRecord) -> list[LedgerEntry]:
         """Return no entries unless they form the chain that record names."""

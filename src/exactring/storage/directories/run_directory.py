@@ -6,6 +6,7 @@ from typing import Literal
 import msgspec
 from msgspec import Struct
 
+from exactring.object_store import is_directory
 from exactring.system.decoding import DECODE_ERRORS
 from exactring.system.files import list_directory, open_output
 from exactring.transport.sockets import trust_server_user
@@ -52,12 +53,14 @@ def read_cluster_info(directory: Path) -> ClusterInfo | None:
 
 
 def list_machine_directories(run_directory: Path) -> list[Path]:
-    return [path for path in list_directory(run_directory / MACHINES_DIRECTORY) if path.is_dir()]
+    return [
+        path for path in list_directory(run_directory / MACHINES_DIRECTORY) if is_directory(path)
+    ]
 
 
 def is_local_machine(directory: Path) -> bool:
     """Return whether directory is a data directory of `train` or of a local `replay`."""
-    has_coordinator = (directory.parent.parent / COORDINATOR_DIRECTORY).is_dir()
+    has_coordinator = is_directory(directory.parent.parent / COORDINATOR_DIRECTORY)
     return has_coordinator and directory.parent.name == MACHINES_DIRECTORY
 
 

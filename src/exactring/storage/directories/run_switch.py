@@ -15,6 +15,7 @@ from typing import BinaryIO
 
 from msgspec.structs import replace
 
+from exactring.object_store import is_directory, is_symbolic_link
 from exactring.storage.directories.history import HistoryStore
 from exactring.storage.directories.machine_record import (
     MachineRecord,
@@ -121,7 +122,7 @@ def _move_run(source: Path, target: Path) -> None:
     old, new = (HistoryStore(path).checkpoints for path in (source, target))
     checkpoint_paths = old.list_step_directories()
     has_foreign_files = len(list_directory(old.directory)) > len(checkpoint_paths)
-    if find_file(new.directory) or (has_foreign_files and not old.directory.is_symlink()):
+    if find_file(new.directory) or (has_foreign_files and not is_symbolic_link(old.directory)):
         create_directory(new.directory)
     else:
         checkpoint_paths = [old.directory]
@@ -129,5 +130,5 @@ def _move_run(source: Path, target: Path) -> None:
         for path in filter(find_file, paths):
             path.rename(target / path.relative_to(source))
         # Also without a rename: a previous attempt may have died before its fsync.
-        for parent in filter(Path.is_dir, (new.directory, target, old.directory, source)):
+        for parent in filter(is_directory, (new.directory, target, old.directory, source)):
             sync_directory(parent)

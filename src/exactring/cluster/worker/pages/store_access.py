@@ -19,7 +19,7 @@ from exactring.datasets.shard_cache import (
     read_cached_metadata,
 )
 from exactring.errors import ExactringError, InputError
-from exactring.object_store import StoreUnavailableError
+from exactring.object_store import StoreUnavailableError, is_present
 from exactring.object_store.client import PROBE_LIMITS, READ_LIMITS, open_client
 
 _PROBE_INTERVAL_S = 0.5  # for which the result of a probe is reused
@@ -115,7 +115,7 @@ class StoreAccess:
 
     def restore_metadata(self, client: PageClient, peers: Sequence[Address]) -> None:
         """Fetch the manifest and index again if the open cache's directory has been deleted."""
-        if self.cache and self.cache.is_deleted() and self._directory.parent.exists():
+        if self.cache and self.cache.is_deleted() and is_present(self._directory.parent):
             with suppress(ExactringError):  # the download of a shard reports it
                 self._fetch_metadata(client, peers)
 

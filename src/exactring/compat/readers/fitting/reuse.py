@@ -48,6 +48,7 @@ from exactring.ingest.options import (
 )
 from exactring.ingest.parent_files import ParentFiles
 from exactring.job.arrays import Int64Array
+from exactring.object_store import is_present
 from exactring.system.decoding import DECODE_ERRORS
 from exactring.system.files import write_durably
 
@@ -67,7 +68,7 @@ class StoredFeatures(ParentFiles):
                 "contradicts an earlier --format-version or --reader-version"
             )
         self.notation = read_notation(self.directory)
-        if self.manifest.format_version > 2 and not (self.directory / NOTATION_NAME).exists():
+        if self.manifest.format_version > 2 and not is_present(self.directory / NOTATION_NAME):
             raise InputError(
                 f"--preprocessing {directory} has no {NOTATION_NAME}, which says how its keys and "
                 "exclusions are read; pass a complete dataset or bundle"

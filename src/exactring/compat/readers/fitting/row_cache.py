@@ -12,6 +12,7 @@ from exactring.ingest.scan.parsed_rows import (
     write_row_cache,
 )
 from exactring.ingest.sources.chunk import ReadCursor
+from exactring.object_store import is_present
 
 
 class RowCache:
@@ -33,7 +34,7 @@ class RowCache:
         with self._lock:
             self._cursors[rows.first_index] = cursor
             self._remaining_bytes = (
-                self._remaining_bytes - path.stat().st_size if path.exists() else -1
+                self._remaining_bytes - path.stat().st_size if is_present(path) else -1
             )
             while self._remaining_bytes < 0 and self._cursors:
                 (self._directory / str(self._cursors.popitem()[0])).unlink(missing_ok=True)

@@ -24,7 +24,7 @@ from exactring.ingest.options import normalize_name
 from exactring.ingest.sources.chunk import Mask
 from exactring.ingest.values.text import build_text_array
 from exactring.job.arrays import Int32Array
-from exactring.object_store import S3Path
+from exactring.object_store import S3Path, is_regular_file
 
 _LEADING_KEY_COUNT = 8  # a vocabulary starts with the most frequent keys of its cold start
 
@@ -36,7 +36,7 @@ class StoredVocabularies(NamedTuple):
 
     def share_files(self, engine: Engine) -> None:
         for index in () if isinstance(self.directory, S3Path) else range(len(self.columns)):
-            if (path := self.directory / get_vocabulary_name(index)).is_file():
+            if is_regular_file(path := self.directory / get_vocabulary_name(index)):
                 engine.share_file(path)
 
     def read_lines(self, index: int) -> pa.Array:
