@@ -171,6 +171,7 @@ def run_coordinator(
         from exactring.audit.run_settings import load_run_settings
         from exactring.audit.written_bundle import resume_written_bundle
         from exactring.cluster.coordinator import server
+        from exactring.cluster.coordinator.bundle_export import LaterBundleError
         from exactring.cluster.coordinator.finished_server import announce_finished_job
         from exactring.cluster.logs import configure_logging
         from exactring.datasets.bundle_files import check_outside_bundles
@@ -257,7 +258,16 @@ def run_coordinator(
     if is_replay:
         settings = plan_cluster_intervals(settings, parallel_interval_count)
     serve = run_interval_coordinator if settings.run.intervals else server.run_coordinator
-    status = serve(settings, advertised_host=advertise)
+    try:
+        status = serve(settings, advertised_host=advertise)
+    except LaterBundleError:
+        with reclassify_disk_faults():
+            _, final = check_output(settings, output, bool(validation_inputs))
+        if final is None or complete_backup(run, final.bundle):
+            raise
+        announce_finished_job(settings, final.status, final.read_ledger, advertise)
+        print_final_status(final.status, as_json)
+        return
     if final and status.state == "finished":
         backup_fields = {"backup_step": status.backup_step, "backup_error": status.backup_error}
         status = msgspec.structs.replace(final.status, **backup_fields)

@@ -37,6 +37,7 @@ class Status(Struct, frozen=True, kw_only=True):
     best_log_loss: float | None = None
     best_auc: float | None = None
     pending_validation_steps: tuple[int, ...] = ()  # saved, and not validated yet
+    skipped_validation_steps: tuple[int, ...] = ()  # trained without --validate, and not archived
     validation_error: str | None = None  # why the last attempt failed
     missing_machines: tuple[str, ...] = ()
     slow_machines: tuple[str, ...] = ()

@@ -93,8 +93,10 @@ def add_results(
     if not by_step:
         return status
     last, best = by_step[max(by_step)], min(by_step.values(), key=lambda x: (x.log_loss, x.step))
+    skipped_steps = (x for x in steps.difference(by_step, due_steps) if x and x < last.step)
     return msgspec.structs.replace(
         status,
+        skipped_validation_steps=tuple(sorted(skipped_steps)),
         validation_step=last.step,
         validation_log_loss=last.log_loss,
         validation_auc=last.auc,

@@ -46,4 +46,10 @@ def get_best_step(status: Status) -> int:
         raise InputError("--step best needs a run with --validate, and a validated step")
     if has_ended and (steps or status.saved_step != status.total_steps):
         _logger.warning("--step best is the best up to step %s only", status.validation_step)
+    if status.skipped_validation_steps:
+        _logger.warning(
+            "--step best leaves out steps %s, which were trained without --validate; "
+            "`coordinator BUNDLE --validate` evaluates them too",
+            list(status.skipped_validation_steps),
+        )
     return status.best_step

@@ -178,6 +178,17 @@ def test_a_bundle_without_the_archive_of_the_best_step_names_no_other(ended, tmp
     assert run_json_command("status", tmp_path / "new")["best_step"] == ended.best_step
 
 
+def test_steps_that_were_trained_without_validation_are_named(original, tmp_path):
+    run, output = tmp_path / "run", tmp_path / "model.safetensors"
+    arguments = "train", original.job, "--run-dir", run, "--threads", 1
+    run_command(*arguments, "--until-step", 70)
+    status = run_json_command(*arguments, "--validate", original.holdout)
+    assert status["skipped_validation_steps"] == [20, 40, 60]
+    result = run_command("export-float", run, "--step", "best", "--output", output)
+    assert "leaves out steps [20, 40, 60]" in result.stderr
+    assert not run_json_command("status", original.bundle)["skipped_validation_steps"]
+
+
 def test_a_damaged_result_of_a_stop_is_refused(original, tmp_path):
     options = "--validate", original.holdout, "--until-step", 30, "--threads", 1
     run_command("train", original.job, "--run-dir", tmp_path / "run", *options)

@@ -9,6 +9,7 @@ from subprocess import PIPE
 from typing import NoReturn, TypeVar
 
 from exactring.cluster.coordinator.child_calls import call_child, end_child
+from exactring.cluster.coordinator.driver import LeaderDriver
 from exactring.cluster.coordinator.storage import EventLog
 from exactring.cluster.processes import start_module
 from exactring.cluster.settings import BundleOutput, CoordinatorSettings
@@ -39,6 +40,10 @@ def read_bundle_versions(directory: Path) -> dict[Path, object]:
     return {directory / name: read_file_version(directory / name) for name in names}
 
 
+class LaterBundleError(ExactringError):
+    """Another coordinator has written --output, and may have released the workers."""
+
+
 class BundleExporter:
     def __init__(self, settings: CoordinatorSettings, url: str, event_log: EventLog) -> None:
         self._settings, self._url, self._event_log = settings, url, event_log
@@ -46,13 +51,15 @@ class BundleExporter:
         self.is_pending = settings.output is not None and not settings.output.is_written
         self._has_started = False
 
-    async def wait_for_earlier_bundle(self, output: BundleOutput) -> NoReturn:
+    async def wait_for_earlier_bundle(
+        self, output: BundleOutput, get_driver: Callable[[], LeaderDriver | None] = lambda: None
+    ) -> NoReturn:
         """Raise if an outage at the start hid a bundle, or a reason to refuse --output.
 
-        In the first case, no worker may be left.
+        In the first case no worker may be left, and likewise if a waiting leader finds one later.
         """
-        check = output.deferred_check or partial(find_file, output.directory / CHECKSUMS_NAME)
-        has_bundle = None
+        find_bundle = partial(find_file, output.directory / CHECKSUMS_NAME)
+        check, has_bundle = output.deferred_check or find_bundle, None
         while not self._has_started:
             try:
                 has_bundle = await _call_on_output(output, check)
@@ -67,7 +74,17 @@ class BundleExporter:
                 f"--output {output.directory} answers again, and has a bundle; repeat the command"
             )
         while True:  # the end of this task would end the coordinator
-            await asyncio.Event().wait()
+            await asyncio.sleep(self._settings.run.options.failure_timeout_s)
+            if self._has_started or not _is_waiting(get_driver()):
+                continue
+            try:
+                has_bundle = await _call_on_output(output, find_bundle)
+            except (ExactringError, OSError):
+                continue
+            if has_bundle and not self._has_started and _is_waiting(get_driver()):
+                raise LaterBundleError(
+                    f"--output {output.directory} now has a bundle; repeat the command"
+                )
 
     async def confirm_bundle(self) -> bool:
         """Return whether the bundle is as it was verified. If not, an export is pending again."""
@@ -116,6 +133,12 @@ class BundleExporter:
         finally:
             end_child(process)
         return process.returncode, result.decode(errors="replace")
+
+
+def _is_waiting(driver: LeaderDriver | None) -> bool:
+    if driver is None:
+        return False
+    return not driver.has_workers or driver.leader.get_status(False).state in ("starting", "paused")
 
 
 async def _read_versions(output: BundleOutput) -> dict[Path, object]:
