@@ -13,7 +13,7 @@ from tests.support.tables import Preparer
 
 os.environ["AWS_EC2_METADATA_DISABLED"] = "true"  # also for a thread that outlives its test
 
-LONGEST_TEST_PREFIXES = "test_wheel_runs_both_guides", "test_40000_steps"
+LONGEST_TEST_PREFIXES = "test_wheel_runs_both_guides", "test_40000_steps", "test_two_weeks_and"
 
 
 @pytest.hookimpl(trylast=True)
