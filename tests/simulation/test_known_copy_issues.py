@@ -92,19 +92,6 @@ def test_voters_with_full_disks_hand_over_to_new_machines():
     assert set(list_exit_codes(world, names)) == {0}
 
 
-@expect_failure("the deletion of surplus copies precedes the repair of the stable copy")
-@pytest.mark.usefixtures("many_chunks")
-def test_stable_disk_with_low_space_keeps_the_only_stable_copy_until_it_has_moved():
-    world = create_world(8, 600, archive_interval=6, stable_count=3, spare_copies=0)
-    run_until_step(world, 100)
-    stable_names = set(world.disks) - set(world.preemptible_names)
-    name, chunks = min(stable_names), range(world.chunk_count)
-    world.free_byte_counts = {name: STATE_BYTES_PER_VALUE * Layout(world.run.job).parameter_count}
-    for _ in range(300):
-        run_for(world, 0.1)
-        assert all(stable_names.intersection(world.list_copies(6, chunk)) for chunk in chunks)
-
-
 @expect_failure("the reserve of a handover without a leader assumes that half of the machines stay")
 def test_peer_list_reserves_room_for_a_leave_of_most_machines():
     leader = get_leader(create_steady_world(12, min_workers=3))

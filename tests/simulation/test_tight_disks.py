@@ -12,7 +12,6 @@ from exactring.job.layout import STATE_BYTES_PER_VALUE, Layout
 from exactring.storage.directories.file_systems import compute_file_system_id
 from tests.simulation.disk import Disk
 from tests.simulation.scaling import kill_machines, run_until_event
-from tests.simulation.world import run_for
 from tests.support.simulation.correlated_faults import (
     count_fewest_copies,
     create_world,
@@ -21,6 +20,7 @@ from tests.support.simulation.correlated_faults import (
     list_holders,
     run_until_step,
 )
+from tests.support.simulation.disk_capacity import DiskCapacity, measure_exposures_s
 from tests.support.simulation.gray_failures import get_status
 from tests.support.simulation.large_clusters import restart_coordinator
 
@@ -81,53 +81,6 @@ def test_loss_of_all_holders_recomputes_one_interval(machine_count):
         world.coordinators["coordinator-0"].handle(events.RetireRequested(tuple(names), False))
     run_until_event(world, "training_resumed")
     assert get_start_step(world) > 100
-
-
-class DiskCapacity:
-    """Replaces world.free_byte_counts with the space that the stored chunks leave."""
-
-    def __init__(self, world, save_count):
-        self._world = world
-        self._sizes = (STATE_BYTES_PER_VALUE * Layout(world.run.job).chunk_value_counts).tolist()
-        run_until_step(world, 5)
-        share = world.run.options.replicas * sum(self._sizes) / len(world.disks)
-        self._byte_counts = {}
-        for name, (worker,) in world.workers.items():  # two recent saves, and save_count more
-            held = sum(self._sizes[chunk] for chunk in worker.list_held_chunks())
-            self._byte_counts[name] = 2 * held + int(save_count * max(share, held))
-            world.disks[name].chunk_sizes = self._sizes
-        world.free_byte_counts = self
-
-    def get(self, name):
-        byte_count = self._byte_counts[name] - self._count_used_bytes(name)
-        assert byte_count >= 0, f"the disk of {name} is full"
-        return byte_count
-
-    def limit_free_space(self, name, save_count):
-        """Leave room for save_count more saves, as if another program had filled the disk."""
-        (worker,) = self._world.workers[name]
-        save_byte_count = sum(self._sizes[chunk] for chunk in worker.list_held_chunks())
-        self._byte_counts[name] = self._count_used_bytes(name) + save_count * save_byte_count
-
-    def __contains__(self, name):
-        return name in self._byte_counts
-
-    def _count_used_bytes(self, name):
-        return sum(self._world.disks[name].count_step_bytes().values())
-
-
-def measure_exposures_s(world, first_step, last_step):
-    """Return, for each save, the age of the newest checkpoint that has spare copies."""
-    saved_at_s, ages_s = {}, []
-    while not saved_at_s or max(saved_at_s) < last_step:
-        run_until_step(world, max(saved_at_s, default=0) + 1)
-        record, replica_count = world.published.record, world.run.options.replicas
-        saved_at_s[record.step] = world.clock.now_s
-        steps = (item.step for item in record.checkpoints)
-        step = max((s for s in steps if count_fewest_copies(world, s) > replica_count), default=0)
-        if record.step >= first_step:
-            ages_s.append(world.clock.now_s - saved_at_s.get(step, 0.0))
-    return ages_s
 
 
 @pytest.mark.parametrize("machine_count", [4, 5, 8, 20])
@@ -339,19 +292,3 @@ def test_archives_move_off_a_disk_that_the_later_ones_would_fill(zones):
         run_until_step(world, step)
         assert capacity.get(name) > 0, f"the disk of {name} is full"
     assert min(count_fewest_copies(world, step) for step in range(6, 580, 6)) == 3
-
-
-@pytest.mark.usefixtures("many_chunks")
-def test_stable_copy_that_a_low_disk_deletes_is_replaced_within_four_timeouts():
-    world = create_world(8, 600, archive_interval=6, stable_count=3, spare_copies=0)
-    capacity = DiskCapacity(world, 4000)
-    run_until_step(world, 100)
-    stable_names = set(world.disks) - set(world.preemptible_names)
-    capacity.limit_free_space(name := min(stable_names), 10)
-    complete_at_s, keys = world.clock.now_s, [*itertools.product((6, 60), range(world.chunk_count))]
-    while world.published.record.step < 300:
-        run_for(world, 0.1)
-        assert capacity.get(name) > 0, f"the disk of {name} is full"
-        if all(stable_names.intersection(world.list_copies(*key)) for key in keys):
-            complete_at_s = world.clock.now_s
-        assert world.clock.now_s - complete_at_s <= 4 * world.timeout_s

@@ -16,7 +16,19 @@ class Evacuation:
         """spare_byte_counts has each machine's free space less its reserve. sizes is by chunk."""
         self._sizes, self._spare_byte_counts = sizes, dict(spare_byte_counts)
         self.low_names = {name for name, count in spare_byte_counts.items() if count < 0}
-        self.has_copies = False
+        self.has_copies = self.has_stable_copies = False
+        self.full_stable_names: set[str] = set()  # none of them had room for some stable copy
+
+    def take_stable_space(
+        self, take_space: Callable[[str, int], bool], name: str, chunk: int
+    ) -> bool:
+        """Return whether name can keep a stable copy of chunk without deleting it again."""
+        if self._spare_byte_counts[name] < self._sizes[chunk] or not take_space(name, chunk):
+            return False
+        self._spare_byte_counts[name] -= self._sizes[chunk]
+        self.has_copies |= bool(self.low_names)
+        self.has_stable_copies = True
+        return True
 
     def place_copies(
         self,

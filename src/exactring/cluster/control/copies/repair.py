@@ -87,6 +87,9 @@ class Repair:
         self._deleting = set(filter(self._roster.is_connected, self._deleting))
         if not self._deleting:
             self._deleting.update(self._surplus.request_deletions(published, bool(self._copying)))
+        if self._surplus.awaits_stable_copies:
+            self._surplus.awaits_stable_copies = False
+            self._prompt_round_count = max(1, self._prompt_round_count)
 
     def advance_repair(self, publisher: Publisher, generation: Generation | None) -> None:
         """generation is the one that still trains, if there is one."""
@@ -284,8 +287,7 @@ class Repair:
             context.log("repair_started", machine_count=len(fetches), pacing_s=round(pacing_s, 1))
         copy_s = max(pacing_s, largest_count / MIN_COPIED_CHUNKS_PER_S)
         self._round_deadline_s = context.now_s + ROUND_TIMEOUT_FACTOR * context.timeout_s + copy_s
-        if evacuation.has_copies:
-            self._surplus.expected_until_s = self._round_deadline_s
+        self._surplus.record_evacuation(evacuation, self._round_deadline_s)
         if fetches:  # its end lists the disks
             self._next_round_at_s = context.now_s + RETRY_INTERVAL * context.timeout_s
 
@@ -307,7 +309,9 @@ class Repair:
         replica_count = context.run.options.count_replicas(len(zones), len(zones))
         spare_count = spare.copy_count if spare.receivers else 0
         delayed = leaving if self._is_delayed(record, checkpoint) else ()
-        stable_copies = self._place_stable_copies(record, checkpoint, on_disk, take_space)
+        stable_copies = self._place_stable_copies(
+            record, checkpoint, on_disk, take_space, evacuation
+        )
         present = {name: on_disk[name] + stable_copies.get(name, []) for name in zones}
         low_names = evacuation.low_names if evacuation else set()
         counts = Counter(itertools.chain(*present.values()) if low_names else ())
@@ -360,8 +364,12 @@ class Repair:
         checkpoint: CheckpointId,
         on_disk: dict[str, list[int]],
         take_space: Callable[..., bool],
+        evacuation: Evacuation | None,
     ) -> dict[str, list[int]]:
-        """They count as spare copies. Those of an archive leave room for the spare saves."""
+        """They count as spare copies. Those of an archive leave room for the spare saves.
+
+        With evacuation, a copy on a disk with low free space does not count, so it moves.
+        """
         context = self._context
         stable = self._list_staying(list_stable_machines(self._machines, record))
         is_spare_save = checkpoint in record.spare_saves
@@ -374,10 +382,19 @@ class Repair:
         share = STATE_BYTES_PER_VALUE * context.layout.parameter_count // len(stable)
         take_space = partial(take_space, is_required=False, kept_byte_count=save_count * share)
         names = [machine.id.name for machine in stable]
+        keepers = names
+        if evacuation:
+            keepers = [name for name in names if name not in evacuation.low_names]
+            take_space = partial(evacuation.take_stable_space, take_space)
         copies, has_room = place_stable_copies(
-            context.layout, on_disk, names, receivers, take_space
+            context.layout, on_disk, keepers, receivers, take_space
         )
-        if not has_room:
+        if has_room:
+            return copies
+        if evacuation and set(receivers).issuperset(keepers):
+            evacuation.full_stable_names = set(names)
+        present = set().union(*(on_disk[name] for name in names), *copies.values())
+        if not all(map(present.issuperset, on_disk.values())):
             context.stable_full_at_s |= dict.fromkeys(receivers, context.now_s)
         return copies
 

@@ -1,6 +1,7 @@
 """Deleting archive copies beyond the replica count from disks with low free space.
 
 A repair during an outage and a handover leave them, once the absent machines have returned.
+The only copy on a stable machine is surplus only if no other stable machine has room for it.
 """
 
 import math
@@ -8,8 +9,10 @@ from collections import defaultdict, deque
 from weakref import WeakKeyDictionary
 
 from exactring.cluster import protocol
+from exactring.cluster.control.commit.voters import list_stable_machines
 from exactring.cluster.control.context import Context
 from exactring.cluster.control.copies.disk_space import count_reserved_bytes
+from exactring.cluster.control.copies.evacuation import Evacuation
 from exactring.cluster.control.copies.placement import MIN_HOLDER_COUNT
 from exactring.cluster.control.copies.spare_saves import RESERVED_SAVE_COUNT, SpareSaves
 from exactring.cluster.control.copies.zones import map_failure_domains
@@ -32,7 +35,16 @@ class SurplusCopies:
         self._archive_count = 0
         self._archive_counts: deque[tuple[float, int]] = deque()  # with the time of their round
         self._next_round_at_s = context.now_s
-        self.expected_until_s = -math.inf  # until then, an evacuation creates surplus copies
+        self._expected_until_s = -math.inf  # until then, an evacuation creates surplus copies
+        self._full_stable_names: set[str] = set()  # no stable copy fits on any of them
+        self.awaits_stable_copies = False  # a deletion waits for a round of the repair
+
+    def record_evacuation(self, evacuation: Evacuation, deadline_s: float) -> None:
+        """Call it for each round of the repair, whose copies are due at deadline_s."""
+        full_names = set() if evacuation.has_stable_copies else evacuation.full_stable_names
+        if evacuation.has_copies or not full_names <= self._full_stable_names:
+            self._expected_until_s = deadline_s
+        self._full_stable_names = full_names
 
     def request_deletions(self, published: History, is_copying: bool) -> list[Worker]:
         """Return the workers that were asked. No other round may start before they have answered.
@@ -57,6 +69,11 @@ class SurplusCopies:
         low_space = [m for m in machines if _get_free_bytes(m) < reserves[m] or self._is_full(m)]
         low_space = sorted(filter(self._is_due, low_space), key=_get_free_bytes)
         requests: defaultdict[Machine, list[protocol.SurplusCopy]] = defaultdict(list)
+        stable = list_stable_machines(roster.list_usable(), published.record)
+        has_stable_room = any(
+            not machine.is_leaving and machine.id.name not in self._full_stable_names
+            for machine in stable
+        )
         settled_masks: set[tuple[int, ...]] = set()  # without surplus; most archives have the same
         for archive in published.record.archives if low_space else ():
             low_space.append(low_space.pop(0))  # so that each frees some space in this round
@@ -64,7 +81,7 @@ class SurplusCopies:
             if manifest and archive not in published.record.spare_saves:
                 masks = tuple(m.listing.get_chunk_mask(archive, manifest) for m in machines)
                 if masks not in settled_masks and not self._find_surplus(
-                    archive, manifest, machines, low_space, requests
+                    archive, manifest, machines, low_space, requests, has_stable_room
                 ):
                     settled_masks.add(masks)
         self._asked_at_s.update(dict.fromkeys(requests or low_space, context.now_s))
@@ -114,7 +131,7 @@ class SurplusCopies:
         return waited_s >= RETRY_INTERVAL * self._context.timeout_s
 
     def _is_due(self, machine: Machine) -> bool:
-        if self._is_overdue(machine) or self._context.now_s < self.expected_until_s:
+        if self._is_overdue(machine) or self._context.now_s < self._expected_until_s:
             return True
         return self._asked_at_s[machine] < self._roster.changed_at_s
 
@@ -125,6 +142,7 @@ class SurplusCopies:
         machines: list[Machine],
         low_space: list[Machine],
         requests: defaultdict[Machine, list[protocol.SurplusCopy]],
+        has_stable_room: bool,
     ) -> bool:
         """Add the surplus copies of archive to requests, and return whether there are any."""
         request_count = sum(map(len, requests.values()))
@@ -138,12 +156,17 @@ class SurplusCopies:
             for chunk in machine.listing.list_chunks(archive, manifest):
                 others = [other for other in holders[chunk] if other is not machine]
                 by_domain = {domains[other.id.name]: other for other in others}
-                if len(others) >= replica_count and len(by_domain) >= MIN_HOLDER_COUNT:
-                    holders[chunk] = [*dict.fromkeys([*by_domain.values(), *others])][
-                        :replica_count
-                    ]
-                    addresses = [other.choose_worker().address for other in holders[chunk]]
-                    requests[machine].append(protocol.SurplusCopy(archive.step, chunk, addresses))
+                if len(others) < replica_count or len(by_domain) < MIN_HOLDER_COUNT:
+                    continue
+                if stable_holder := next((m for m in others if not m.is_preemptible), None):
+                    del by_domain[domain := domains[stable_holder.id.name]]
+                    by_domain = {domain: stable_holder} | by_domain
+                elif has_stable_room and not machine.is_preemptible:
+                    self.awaits_stable_copies = True
+                    continue
+                holders[chunk] = [*dict.fromkeys([*by_domain.values(), *others])][:replica_count]
+                addresses = [other.choose_worker().address for other in holders[chunk]]
+                requests[machine].append(protocol.SurplusCopy(archive.step, chunk, addresses))
         return sum(map(len, requests.values())) > request_count
 
 
