@@ -17,6 +17,7 @@ from exactring.cluster.protocol import Peers, SpaceReserve
 from exactring.cluster.replica import Replica
 from exactring.storage.checkpoints import store as checkpoint_store
 from exactring.storage.checkpoints.store import CheckpointStore
+from exactring.storage.directories.machine_record import JobSpace
 from exactring.storage.directories.run_deletion import free_exported_runs
 from exactring.storage.directories.run_paths import list_run_directories
 from exactring.storage.directories.stored_runs import describe_runs, is_run_exported
@@ -289,17 +290,39 @@ def test_only_an_inactive_run_leaves_room_for_the_rest_of_the_job(
     assert hand_over(leaver, others, reserve=reserve).is_complete == is_current
 
 
-@pytest.mark.parametrize(("capacity_mib", "is_complete"), [(31, False), (32, True)])
+def hand_over_without_leader(leaver, others, space):
+    store_week(leaver, build_week(1))
+    for other in others:
+        PeerRegistry(other.path, (), None).store_leader_list(Peers([], TIMEOUT_S, space))
+    return hand_over(leaver, others)
+
+
+@pytest.mark.parametrize(("capacity_mib", "is_complete"), [(34, False), (35, True)])
 def test_receiver_without_a_leader_leaves_room_for_later_archives(
     create_directories, monkeypatch, capacity_mib, is_complete
 ):
+    """It keeps 1 MiB for records, 3 for the rolling saves, and 30 for the other checkpoints."""
     leaver, *others = create_directories([None] * 3)
-    store_week(leaver, build_week(1))
-    for other in others:
-        peers = Peers([], TIMEOUT_S, later_byte_count=30 * MIB)
-        PeerRegistry(other.path, (), None).store_leader_list(peers)
     limit_disks(monkeypatch, dict.fromkeys(others, capacity_mib * MIB))
-    assert hand_over(leaver, others).is_complete == is_complete
+    space = JobSpace(MIB, 28, 2, min_machine_count=1, machine_count=3, stable_count=3)
+    assert hand_over_without_leader(leaver, others, space).is_complete == is_complete
+
+
+@pytest.mark.parametrize(
+    ("staying_count", "capacity_mib", "is_complete"),
+    [(2, 34, False), (2, 35, True), (4, 17, False), (4, 18, True), (7, 15, False), (7, 18, True)],
+)
+def test_receiver_without_a_leader_leaves_room_for_its_share_among_those_that_stay(
+    create_directories, monkeypatch, staying_count, capacity_mib, is_complete
+):
+    """With seven of eight, it leaves room for the notices of three more."""
+    leaver, *others = create_directories([None] * 8)
+    for other in others[staying_count:]:
+        other.receiver.is_process_leaving = True
+    limit_disks(monkeypatch, dict.fromkeys(others, capacity_mib * MIB))
+    space = JobSpace(MIB, 28, 2, min_machine_count=1, machine_count=8, stable_count=8)
+    assert hand_over_without_leader(leaver, others, space).is_complete == is_complete
+    assert any(map(count_chunk_bytes, others)) == is_complete
 
 
 def export_week(week):

@@ -3,7 +3,7 @@
 import pytest
 
 from exactring.cluster import protocol
-from exactring.cluster.control.copies.disk_space import compute_reserve
+from exactring.cluster.control.copies.disk_space import compute_reserve, divide_job_space
 from exactring.cluster.control.copies.inactive_runs import RETURN_WAIT, START_WAIT
 from exactring.storage.commit_record import MachineId, RetainedRun
 from tests.simulation.scaling import kill_machines
@@ -81,16 +81,19 @@ def test_sweep_reserves_nothing_for_the_archives_that_exist(world):
         assert reserve.later_byte_count < 5 * reserve.save_byte_count
 
 
-def test_peer_list_reserves_room_for_a_leave_of_half_the_machines(monkeypatch):
-    byte_counts, receive = {}, Worker.receive
+def test_peer_list_gives_the_leaders_reserve_for_any_remaining_machines(monkeypatch):
+    spaces, receive = {}, Worker.receive
 
-    def record_reserve(worker, connection, message):
+    def record_job_space(worker, connection, message):
         if isinstance(message, protocol.Peers):
-            byte_counts[worker.host] = message.later_byte_count
+            spaces[worker.host] = message.job_space
         receive(worker, connection, message)
 
-    monkeypatch.setattr(Worker, "receive", record_reserve)
-    leader = get_leader(create_steady_world(6, min_workers=3))
-    context, remaining = leader._context, leader._roster.list_usable()[:3]
-    reserve = compute_reserve(context, context.head_step, remaining)
-    assert min(byte_counts.values()) >= reserve.later_byte_count > 0
+    monkeypatch.setattr(Worker, "receive", record_job_space)
+    leader = get_leader(create_steady_world(12, min_workers=3))
+    context, machines = leader._context, leader._roster.list_usable()
+    for count, space in enumerate(spaces.values(), 1):
+        expected = compute_reserve(context, context.head_step, machines[:count])
+        actual = divide_job_space(space, count, count)
+        assert actual.later_byte_count >= expected.later_byte_count > 0
+    assert len(spaces) == 12

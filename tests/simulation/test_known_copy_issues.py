@@ -3,8 +3,6 @@
 import pytest
 
 from exactring.cluster.control.copies import return_wait
-from exactring.cluster.control.copies.disk_space import compute_reserve
-from exactring.cluster.control.membership.peer_lists import PeerLists
 from exactring.job.layout import STATE_BYTES_PER_VALUE, Layout
 from tests.simulation.scaling import (
     count_events,
@@ -22,8 +20,6 @@ from tests.support.simulation.correlated_faults import (
 )
 from tests.support.simulation.gray_failures import get_status
 from tests.support.simulation.handover import list_exit_codes, terminate_machines
-from tests.support.simulation.large_clusters import get_leader
-from tests.support.simulation.steady_worlds import create_steady_world
 
 
 def expect_failure(reason):
@@ -90,11 +86,3 @@ def test_voters_with_full_disks_hand_over_to_new_machines():
     run_for(world, 2)
     terminate_machines(world, names, notice_s=60)
     assert set(list_exit_codes(world, names)) == {0}
-
-
-@expect_failure("the reserve of a handover without a leader assumes that half of the machines stay")
-def test_peer_list_reserves_room_for_a_leave_of_most_machines():
-    leader = get_leader(create_steady_world(12, min_workers=3))
-    context, remaining = leader._context, leader._roster.list_usable()[:3]
-    reserve = compute_reserve(context, context.head_step, remaining)
-    assert PeerLists(leader._state)._count_later_bytes() >= reserve.later_byte_count

@@ -67,9 +67,7 @@ class PeerRegistry:
             if keeps_omitted and not self._is_other_cluster(previous):
                 machines += (peer for peer in previous.machines if peer.machine.name not in names)
             former = tuple(item for item in previous.former_machines if item.name not in names)
-            return PeerList(
-                machines, peers.failure_timeout_s, self._urls, former, peers.later_byte_count
-            )
+            return PeerList(machines, peers.failure_timeout_s, self._urls, former, peers.job_space)
 
         self._update_peers(update)
 

@@ -1,6 +1,7 @@
 """The requests of a leaving machine to its peers, and their replies."""
 
 import enum
+from typing import NamedTuple
 
 from msgspec import Struct
 
@@ -17,6 +18,17 @@ class CopyKind(enum.IntEnum):
     RECENT_SAVE = 0
     ARCHIVE = 1
     INACTIVE_RUN = 2
+
+
+class StayingPeers(NamedTuple):
+    """What a sender without a leader has found. Each receiver computes its SpaceReserve from it."""
+
+    peer_count: Natural  # of those that it has asked; a large cluster has more machines
+    machine_count: Natural  # of those that have answered that they stay
+    stable_count: Natural  # likewise
+
+
+Reserve = SpaceReserve | StayingPeers | None  # None until such a sender has asked its peers
 
 
 class RunKey(Struct, frozen=True):
@@ -43,7 +55,7 @@ class ListingRequest(Struct, frozen=True, tag=True):
 
     disk_id: str  # of the addressee, whose port another process may have by now
     runs: list[RunKey]
-    reserve: SpaceReserve | None = None  # as in ConfirmCopies; None without a leader
+    reserve: Reserve = None  # with a leader, that of ConfirmCopies
 
 
 class PeerListing(Struct, frozen=True):
@@ -68,7 +80,7 @@ class ChunkOffer(Struct, frozen=True, tag=True):
     step: Natural
     keys: list[ChunkKey]
     kind: CopyKind = CopyKind.RECENT_SAVE
-    reserve: SpaceReserve | None = None  # as in ListingRequest
+    reserve: Reserve = None  # as in ListingRequest
 
 
 class HistoryOffer(Struct, frozen=True, tag=True):
@@ -82,7 +94,7 @@ class HistoryOffer(Struct, frozen=True, tag=True):
     # Of the sender's manifests and revision files, except those that it has found damaged.
     file_hashes: frozenset[str] = frozenset()
     byte_count: Natural = 0  # of the sender's history, without the manifests
-    reserve: SpaceReserve | None = None  # as in ListingRequest
+    reserve: Reserve = None  # as in ListingRequest
 
 
 class PeerNotice(Struct, frozen=True, tag=True):

@@ -14,7 +14,7 @@ from exactring.storage.commit_record import (
     Natural,
     Retention,
 )
-from exactring.storage.directories.machine_record import Peer
+from exactring.storage.directories.machine_record import JobSpace, Peer
 from exactring.storage.ledger.entry import LedgerEntry
 from exactring.system.version import UNREPORTED_VERSION
 
@@ -283,7 +283,7 @@ class Peers(Message, frozen=True):
 
     machines: list[Peer]
     failure_timeout_s: float
-    later_byte_count: int = 0  # of SpaceReserve, for the handovers that it receives then
+    job_space: JobSpace | None = None  # for the handovers that it receives then
 
 
 class SpaceReserve(Struct, frozen=True):

@@ -52,6 +52,17 @@ class Peer(Struct, frozen=True, array_like=True):
     zone: str | None
 
 
+class JobSpace(Struct, frozen=True):
+    """The disk space that the rest of a job needs, from which any set of machines has its share."""
+
+    state_byte_count: int  # of one copy of one checkpoint
+    archive_count: int  # of the later ones; 0 once the job has finished
+    replica_count: int | None  # None: every machine is a holder
+    min_machine_count: int  # that have --min-workers
+    machine_count: int
+    stable_count: int
+
+
 class PeerList(Struct, frozen=True):
     """The machines that a leader named last, and those that have sent a notice since."""
 
@@ -59,7 +70,7 @@ class PeerList(Struct, frozen=True):
     failure_timeout_s: float
     coordinator_urls: tuple[str, ...] = ()  # of this machine, when a leader last sent a list
     former_machines: tuple[MachineId, ...] = ()  # its peers under earlier coordinator_urls
-    later_byte_count: int = 0  # as in the leader's Peers
+    job_space: JobSpace | None = None  # as in the leader's Peers
 
 
 class MachineRecord(Struct, frozen=True, kw_only=True):

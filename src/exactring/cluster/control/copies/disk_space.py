@@ -6,6 +6,7 @@ from exactring.cluster.control.copies.stable_copies import STABLE_SAVE_COUNT
 from exactring.cluster.control.roster import Machine, count_computing_workers
 from exactring.cluster.protocol import SpaceReserve
 from exactring.job.layout import STATE_BYTES_PER_VALUE
+from exactring.storage.directories.machine_record import JobSpace
 
 MAX_RESERVED_ARCHIVE_COUNT = 16  # a job with more may be meant to be stopped long before its end
 
@@ -20,31 +21,53 @@ def count_reserved_bytes(
     replica_count = run.options.count_replicas(machine_count, machine_count)
     state_bytes = STATE_BYTES_PER_VALUE * context.layout.parameter_count
     save_bytes = replica_count * state_bytes // machine_count
-    later_count = (run.job.steps - step) // context.archives.interval + 1
-    archive_count = min(later_count, MAX_RESERVED_ARCHIVE_COUNT + imminent_archive_count)
+    archive_count = _count_reserved_archives(context, step, imminent_archive_count)
     return RESERVED_SAVE_COUNT * save_bytes, archive_count * save_bytes
+
+
+def _count_reserved_archives(context: Context, step: int, further_archive_count: int) -> int:
+    if step >= context.run.job.steps:
+        return 0
+    later_count = (context.run.job.steps - step) // context.archives.interval + 1
+    return min(later_count, MAX_RESERVED_ARCHIVE_COUNT + further_archive_count)
+
+
+def describe_job_space(
+    context: Context, step: int, machines: list[Machine], further_archive_count: int = 0
+) -> JobSpace:
+    """Return the job's needs after step.
+
+    It has up to further_archive_count archives beyond MAX_RESERVED_ARCHIVE_COUNT.
+    """
+    options, worker_count = context.run.options, sum(map(count_computing_workers, machines))
+    return JobSpace(
+        state_byte_count=STATE_BYTES_PER_VALUE * context.layout.parameter_count,
+        archive_count=_count_reserved_archives(context, step, further_archive_count),
+        replica_count=None if options.replicas == "all" else options.replicas,
+        min_machine_count=-(-options.min_workers * len(machines) // max(1, worker_count)),
+        machine_count=len(machines),
+        stable_count=sum(not machine.is_preemptible for machine in machines),
+    )
+
+
+def divide_job_space(space: JobSpace, machine_count: int, stable_count: int) -> SpaceReserve:
+    """Return the share of each of machine_count machines, or as many as min_workers requires."""
+    if not space.archive_count:
+        return SpaceReserve()
+    machine_count = max(1, machine_count, space.min_machine_count)
+    replica_count = min(space.replica_count or machine_count, machine_count)
+    save_bytes = replica_count * space.state_byte_count // machine_count
+    stable_share = space.state_byte_count // stable_count if 0 < stable_count < machine_count else 0
+    checkpoint_count = space.archive_count + STABLE_SAVE_COUNT
+    return SpaceReserve(save_bytes, checkpoint_count * save_bytes, checkpoint_count * stable_share)
 
 
 def compute_reserve(
     context: Context, step: int, machines: list[Machine], further_archive_count: int = 0
 ) -> SpaceReserve:
-    """Return the job's needs after step, on machines and as many more as min_workers requires.
-
-    It has up to further_archive_count archives beyond MAX_RESERVED_ARCHIVE_COUNT.
-    """
-    worker_count = max(1, sum(map(count_computing_workers, machines)))
-    required_count = -(-context.run.options.min_workers * len(machines) // worker_count)
-    machine_count = max(1, len(machines), required_count)
-    rolling_bytes, archive_bytes = count_reserved_bytes(
-        context, step, machine_count, further_archive_count
-    )
-    if not (save_bytes := rolling_bytes // RESERVED_SAVE_COUNT):
-        return SpaceReserve()
-    checkpoint_count = archive_bytes // save_bytes + STABLE_SAVE_COUNT
-    stable_count = sum(not machine.is_preemptible for machine in machines)
-    state_bytes = STATE_BYTES_PER_VALUE * context.layout.parameter_count
-    stable_share = state_bytes // stable_count if 0 < stable_count < machine_count else 0
-    return SpaceReserve(save_bytes, checkpoint_count * save_bytes, checkpoint_count * stable_share)
+    """Return the share of each of machines in the result of describe_job_space."""
+    space = describe_job_space(context, step, machines, further_archive_count)
+    return divide_job_space(space, space.machine_count, space.stable_count)
 
 
 class CopyBudget:

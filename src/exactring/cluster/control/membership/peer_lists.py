@@ -5,7 +5,7 @@ from weakref import WeakKeyDictionary
 
 from msgspec.structs import replace
 
-from exactring.cluster.control.copies.disk_space import compute_reserve
+from exactring.cluster.control.copies.disk_space import describe_job_space
 from exactring.cluster.control.copies.placement import sort_into_holder_order
 from exactring.cluster.control.roster import Machine, Worker
 from exactring.cluster.control.term_state import TermState
@@ -65,7 +65,8 @@ class PeerLists:
         self._peers = {name: self._peers[name] for name in lost_names if name in self._peers}
         self._peers |= {name: describe_peer(machine) for name, machine in roster.machines.items()}
         ring = [self._peers[name] for name in sort_into_holder_order(self._peers)]
-        offsets, byte_count = list_peer_offsets(len(ring)), self._count_later_bytes()
+        offsets = list_peer_offsets(len(ring))
+        job_space = describe_job_space(context, context.head_step, [*roster.machines.values()])
         for index, peer in enumerate(ring):
             peers = [ring[(index + offset) % len(ring)] for offset in offsets]
             message = Peers(peers, context.timeout_s)
@@ -73,13 +74,4 @@ class PeerLists:
             for worker in machine.workers.values() if machine else ():
                 if self._sent.get(worker) != message:
                     self._sent[worker] = message
-                    context.send(
-                        worker.connection_id, replace(message, later_byte_count=byte_count)
-                    )
-
-    def _count_later_bytes(self) -> int:
-        """Return each disk's need once all preemptible and half of the other machines have left."""
-        context, machines = self._context, list(self._roster.machines.values())
-        stable = [machine for machine in machines if not machine.is_preemptible]
-        remaining = (stable or machines)[::2]
-        return compute_reserve(context, context.head_step, remaining).later_byte_count
+                    context.send(worker.connection_id, replace(message, job_space=job_space))

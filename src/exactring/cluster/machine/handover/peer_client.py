@@ -18,9 +18,10 @@ from exactring.cluster.network.handover_messages import (
     ListingRequest,
     PeerListing,
     PeerNotice,
+    Reserve,
     RunKey,
 )
-from exactring.cluster.protocol import Peer, SpaceReserve
+from exactring.cluster.protocol import Peer
 from exactring.storage.blob_store import BlobStore
 from exactring.storage.commit_record import Hash, History
 from exactring.system.decoding import DECODE_ERRORS
@@ -48,7 +49,7 @@ class PeerClient:
     def __init__(self, peer: Peer, tls: TlsContexts | None, timeout_s: float) -> None:
         self.peer, self._tls, self._timeout_s = peer, tls, timeout_s
 
-    def read_listing(self, runs: list[RunKey], reserve: SpaceReserve | None = None) -> PeerListing:
+    def read_listing(self, runs: list[RunKey], reserve: Reserve = None) -> PeerListing:
         request = ListingRequest(self.peer.machine.disk_id, runs, reserve)
         with self._open_request(request) as connection:
             return receive_value(connection, PeerListing)

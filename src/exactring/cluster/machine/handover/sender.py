@@ -40,8 +40,10 @@ from exactring.cluster.network.handover_messages import (
     CopyKind,
     HistoryOffer,
     PeerListing,
+    Reserve,
     RunKey,
     RunListing,
+    StayingPeers,
 )
 from exactring.cluster.protocol import Peer, SpaceReserve
 from exactring.cluster.replica import Replica
@@ -101,16 +103,16 @@ class CopySender:
         self._sent_parts: set[tuple[Peer, Path, str, int]] = set()  # of blobs, by hash and index
         self._can_complete = False  # the current attempt has enough receivers
         self._has_silent_peer = False  # in the current attempt
-        self._reserve: SpaceReserve | None = None  # likewise
+        self._reserve: Reserve = None  # of the newest attempt
 
     def confirm_copies(
         self, peers: Sequence[Peer], timeout_s: float, reserve: SpaceReserve | None = None
     ) -> Confirmation:
         """Make one attempt, in which other peers take the place of those that fail.
 
-        reserve is that of ConfirmCopies. Without a leader, the receivers measure it.
+        reserve is that of ConfirmCopies. Without a leader, it follows from the peers that stay.
         """
-        result, self._unreadable, self._reserve = Confirmation(), set(), reserve
+        result, self._unreadable, self._reserve = Confirmation(), set(), reserve or self._reserve
         with ThreadPoolExecutor(MAX_PARALLEL_REQUESTS, "handover") as executor:
             try:
                 self._runs = map_run_directories(self._directory)
@@ -132,6 +134,7 @@ class CopySender:
             receivers = [self._create_receiver(c, listings[c]) for c in distinct.values()]
             staying = [item for item in receivers if not listings[item.client].is_leaving]
             staying = self._exclude_moved(staying, listings)
+            self._reserve = reserve or StayingPeers(len(peers), len(staying), count_stable(staying))
             result.staying_count = len(self._exclude_retired(self._directory, staying))
             self._can_complete = result.staying_count >= REQUIRED_COPY_COUNT
             result.staying_count += sum(not listing.is_leaving for listing in failed)
