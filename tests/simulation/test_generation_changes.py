@@ -38,11 +38,7 @@ def world_with_joiner():
     name = min(world.workers)
     kill_machines(world, [name])
     run_until_event(world, "training_resumed")
-    run_until_event(world, "training_resumed")
-    assert list_generation_end_reasons(world) == [
-        f"worker 0 of {name} was lost",
-        "chunks were moved",
-    ]
+    assert list_generation_end_reasons(world) == [f"worker 0 of {name} was lost"]
     world.is_ring_stalled = True  # so that the job does not finish
     world.start_workers(name)
     run_until_event(world, "preparation_finished")
@@ -59,7 +55,7 @@ def test_joiners_enter_with_the_change_of_the_next_crash(world_with_joiner):
     kill_machines(world, [name := max(world.workers)])
     run_until_event(world, "training_resumed")
     assert get_status(world).machine_count == MACHINE_COUNT
-    assert list_generation_end_reasons(world)[2:] == [f"worker 0 of {name} was lost"]
+    assert list_generation_end_reasons(world)[1:] == [f"worker 0 of {name} was lost"]
     run_until_event(world, "saved")
 
 
@@ -92,10 +88,10 @@ def test_joiner_that_misses_the_preparation_of_many_follows_them_but_a_later_one
     world.clock.run_until(60, lambda: count_events(world, "preparation_started") > count)
     world.add_machine()
     world.clock.run_until(
-        world.clock.now_s + 4, lambda: count_events(world, "training_resumed") == 5
+        world.clock.now_s + 4, lambda: count_events(world, "training_resumed") == 4
     )
     assert get_status(world).machine_count == MACHINE_COUNT + 21
-    assert list_generation_end_reasons(world)[2:] == ["workers joined"] * 2
+    assert list_generation_end_reasons(world)[1:] == ["workers joined"] * 2
     world.add_machine()
     run_until_event(world, "preparation_started")
     lines = [line for line in world.trace if " preparation_started " in line]

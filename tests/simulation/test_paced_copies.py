@@ -2,11 +2,13 @@
 
 import pytest
 
-from exactring.cluster.control.copies import repair, return_wait
+from exactring.cluster.control.copies import repair
 from tests.simulation.scaling import count_events, kill_machines
 from tests.simulation.world import run_for
 from tests.support.simulation.correlated_faults import (
+    count_fewest_copies,
     create_world,
+    destroy_machines,
     list_holders,
     run_until_step,
 )
@@ -20,7 +22,6 @@ pytestmark = pytest.mark.usefixtures("many_chunks")
 @pytest.fixture
 def world(monkeypatch):
     monkeypatch.setattr(repair, "MIN_PACED_CHUNK_COUNT", 1)
-    monkeypatch.setattr(return_wait, "SHARE_BYTES_PER_S", 1)
     world = create_world(12, 600, stable_count=3, spare_copies=1)
     world.clock.draw_delay_s = lambda: world.clock.random.uniform(0, 0.004)
     return world
@@ -55,15 +56,12 @@ def test_stable_machines_keep_a_recent_save(world):
     assert sum("'pacing_s': 2." in line for line in world.trace) >= 3
 
 
-def test_one_crash_neither_ends_the_pacing_nor_copies_archives(world):
+def test_one_crash_ends_the_pacing_so_that_its_archive_copies_are_replaced(world):
     run_until_pacing(world)
-    kill_machines(world, list_preemptible_holders(world)[:1])
-    copies = [world.list_copies(150, chunk) for chunk in range(world.chunk_count)]
+    counts = [len(world.list_copies(150, chunk)) for chunk in range(world.chunk_count)]
+    destroy_machines(world, list_preemptible_holders(world)[:1])
     run_for(world, world.timeout_s)
-    assert count_paced_copies(world)
-    run_for(world, 2.7 * world.timeout_s)
-    assert count_paced_copies(world) == 0 and len(world.published.record.spare_saves) == 1
-    assert copies == [world.list_copies(150, chunk) for chunk in range(world.chunk_count)]
+    assert min(counts) == count_fewest_copies(world, 150) == 4
 
 
 @pytest.mark.parametrize(("fail", "count"), [(kill_machines, 2), (terminate_machines, 1)])

@@ -141,6 +141,7 @@ def test_machine_that_freezes_after_each_admission_stays_out_under_the_next_lead
     run_until_event(world, "training_resumed")
     faulty = max(world.workers)
     freeze_machines(world, [faulty])
+    run_until_event(world, "training_resumed")  # with its replicas on the others
     run_until_event(world, "training_resumed")
     assert get_status(world).machine_count == 5 and not list_quarantined(world)
     freeze_machines(world, [faulty])

@@ -1,10 +1,11 @@
 """While crashes recur, a restarted machine enters with the next one, in the crashed one's rank."""
 
 import itertools
+import math
 
 import pytest
 
-from exactring.cluster.control.copies import return_wait
+from exactring.cluster.control.membership import admission, generation
 from tests.simulation.ring import HALF_STEP_S
 from tests.simulation.scaling import count_events, kill_machines, run_until_event
 from tests.simulation.world import run_for
@@ -28,7 +29,8 @@ pytestmark = pytest.mark.usefixtures("many_chunks")
 
 @pytest.fixture
 def world(monkeypatch):
-    monkeypatch.setattr(return_wait, "SHARE_BYTES_PER_S", 1)
+    """Its joins would otherwise be postponed instead of held."""
+    monkeypatch.setattr(admission, "MIN_AMORTIZATION_TIME_IN_TIMEOUTS", math.inf)
     return create_steady_world(MACHINE_COUNT, timeout_s=0.5, stable_count=5, min_workers=32)
 
 
@@ -44,6 +46,10 @@ def list_member_names(world):
 def list_member_holders(world, chunk):
     names = list_member_names(world)
     return [name for name in names if chunk in world.workers[name][0].list_held_chunks()]
+
+
+def list_holder_counts(world):
+    return {len(list_member_holders(world, chunk)) for chunk in range(world.chunk_count)}
 
 
 def list_neighbours(world, name):
@@ -79,19 +85,25 @@ def hold_join(world, names):
 
 def test_each_crash_causes_one_change_that_replaces_one_rank(world):
     names = choose_victims(world, 5)
-    chunks = {name: world.workers[name][0].list_held_chunks() for name in names}
     hold_join(world, names[:2])
     for count, (joiner, victim) in enumerate(itertools.pairwise(names[1:]), 1):
         expected = [joiner if name == victim else name for name in list_member_names(world)]
         crash_and_restart(world, victim)
         assert list_member_names(world) == expected
         assert count_events(world, "generation_ended") == count
-        assert get_plan(world).first_save == "skipped"
-        starts = (world.workers[name][0].start for name in expected if name != joiner)
-        # With fewer chunks than machines, two groups can suit a chunk equally well.
-        assert sum(len(fetch.chunk_indices) for start in starts for fetch in start.fetches) <= 1
-        for name, holder_count in ((joiner, 3), (victim, 2)):
-            assert {len(list_member_holders(world, c)) for c in chunks[name]} == {holder_count}
+        assert list_holder_counts(world) == {3}
+
+
+@pytest.mark.parametrize("does_return", [False, True])
+def test_no_large_replica_waits_for_the_next_crash(world, monkeypatch, does_return):
+    monkeypatch.setattr(generation, "BLOCKING_BYTES_PER_TIMEOUT_S", 0)
+    for name in choose_victims(world, 5):
+        kill_machines(world, [name])
+        if does_return:
+            world.clock.call_later(0.1, world.start_workers, name)
+        run_for(world, RESTART_DELAY * world.timeout_s)
+        assert list_holder_counts(world) == {3}
+        run_for(world, (CRASH_INTERVAL - RESTART_DELAY) * world.timeout_s)
 
 
 def test_held_join_enters_alone_after_two_intervals_without_a_crash(world):
@@ -101,8 +113,8 @@ def test_held_join_enters_alone_after_two_intervals_without_a_crash(world):
     assert {len(list_holders(world, chunk)) for chunk in range(world.chunk_count)} == {3}
 
 
-@pytest.mark.parametrize(("lost_count", "change_count"), [(1, 2), (6, 3)])
-def test_replicas_of_few_absent_machines_move_with_the_next_crash(world, lost_count, change_count):
+@pytest.mark.parametrize("lost_count", [1, 6])
+def test_replicas_of_absent_machines_need_no_change_of_their_own(world, lost_count):
     first, last, *names = choose_victims(world, 2 + lost_count)
     chunks = [chunk for name in names for chunk in world.workers[name][0].list_held_chunks()]
     crash_and_restart(world, first)
@@ -112,7 +124,7 @@ def test_replicas_of_few_absent_machines_move_with_the_next_crash(world, lost_co
     last_chunks = world.workers[last][0].list_held_chunks()
     kill_machines(world, [last])
     run_until_event(world, "training_resumed")
-    assert count_events(world, "generation_ended") == change_count
+    assert count_events(world, "generation_ended") == 2
     assert all(len(list_member_holders(world, c)) == 3 for c in set(chunks) - set(last_chunks))
 
 

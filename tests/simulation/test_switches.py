@@ -2,10 +2,16 @@
 
 import pytest
 
-from exactring.cluster.control.copies import return_wait
+from exactring.cluster.control.membership import generation
 from tests.simulation.scaling import count_events, kill_machines, run_until_event
 from tests.simulation.world import run_for
-from tests.support.simulation.correlated_faults import create_world, list_holders, run_until_step
+from tests.support.simulation.correlated_faults import (
+    count_fewest_copies,
+    create_world,
+    destroy_machines,
+    list_holders,
+    run_until_step,
+)
 from tests.support.simulation.gray_failures import get_status
 from tests.support.simulation.handover import list_exit_codes, terminate_machines
 from tests.support.simulation.steady_worlds import create_steady_world
@@ -15,18 +21,32 @@ def list_members(world):
     return [worker for (worker,) in world.workers.values() if worker.is_alive and worker.start]
 
 
+def count_replicas(world):
+    return sum(len(worker.list_held_chunks()) for worker in list_members(world))
+
+
 @pytest.mark.parametrize("zones", ["", "abc"])
-def test_loss_moves_no_chunk_and_saves_nothing_before_the_repeated_step(zones):
+def test_loss_restores_small_replicas_and_saves_before_the_repeated_step(zones):
     world = create_steady_world(9, zones=zones)
     kill_machines(world, list_holders(world)[:1])
-    held_chunks = {worker: worker.list_held_chunks() for worker in list_members(world)}
+    run_until_event(world, "training_resumed")
+    assert {worker.plan.first_save for worker in list_members(world)} == {"background"}
+    assert count_replicas(world) == 3 * world.chunk_count
+
+
+@pytest.mark.parametrize("zones", ["", "abc"])
+def test_suspicion_moves_no_chunk_and_saves_nothing_until_the_suspect_is_lost(zones):
+    world = create_steady_world(9, zones=zones)
+    [suspect] = world.workers[list_holders(world)[0]]
+    suspect.is_paused = True
+    held_chunks = {w: w.list_held_chunks() for w in list_members(world) if w is not suspect}
     run_until_event(world, "training_resumed")
     for worker, chunks in held_chunks.items():
         assert (worker.start.fetches, worker.plan.first_save) == ([], "skipped")
         assert worker.list_held_chunks() == chunks
-    run_for(world, world.timeout_s + 1)
-    copy_count = sum(len(worker.list_held_chunks()) for worker in list_members(world))
-    assert copy_count == 3 * world.chunk_count
+    suspect.kill()
+    run_for(world, 0.25 * world.timeout_s)
+    assert count_replicas(world) == 3 * world.chunk_count
 
 
 def test_chunk_with_one_holder_left_gets_a_second_before_the_repeated_step():
@@ -74,36 +94,17 @@ def test_machines_that_hold_all_copies_of_a_chunk_leave_without_a_recomputation(
     assert len(starts) == 2 and all("'memory'" in line for line in starts)
 
 
-def crash_machine_with_a_large_share(monkeypatch):
-    monkeypatch.setattr(return_wait, "SHARE_BYTES_PER_S", 1)
+@pytest.mark.parametrize("loss_count", [1, 2])
+@pytest.mark.parametrize("is_share_large", [False, True])
+@pytest.mark.usefixtures("many_chunks")
+def test_lost_replicas_and_copies_are_rebuilt_at_once(monkeypatch, is_share_large, loss_count):
+    if is_share_large:
+        monkeypatch.setattr(generation, "BLOCKING_BYTES_PER_TIMEOUT_S", 0)
     world = create_world(9, 2000, archive_interval=10, spare_copies=0)
     world.clock.draw_delay_s = lambda: world.clock.random.uniform(0, 0.004)
     run_until_step(world, 15)
-    kill_machines(world, names := list_holders(world)[:1])
-    world.trace.clear()
-    run_for(world, 0.75 * return_wait.MAX_WAIT_IN_TIMEOUTS * world.timeout_s)
-    assert count_events(world, "repair_started") == count_events(world, "preparation_started") == 0
-    return world, names[0]
-
-
-def test_large_share_is_not_copied_if_its_machine_returns(monkeypatch):
-    world, name = crash_machine_with_a_large_share(monkeypatch)
-    world.start_workers(name)
-    run_for(world, 3 * world.timeout_s)
-    assert (get_status(world).machine_count, count_events(world, "generation_ended")) == (9, 2)
-    assert {len(world.list_copies(10, chunk)) for chunk in range(world.chunk_count)} == {3}
-
-
-def test_large_share_is_copied_if_its_machine_stays_away(monkeypatch):
-    world, name = crash_machine_with_a_large_share(monkeypatch)
-    run_for(world, 2 * world.timeout_s)
-    assert len(set(world.list_copies(10, 0)) - {name}) == 3
-    copy_count = sum(len(worker.list_held_chunks()) for worker in list_members(world))
-    assert copy_count == 3 * world.chunk_count
-
-
-def test_second_loss_ends_the_wait_for_a_return(monkeypatch):
-    world, name = crash_machine_with_a_large_share(monkeypatch)
-    kill_machines(world, [second := min(set(world.list_copies(10, 0)) - {name})])
-    run_for(world, 0.8 * world.timeout_s)
-    assert len(set(world.list_copies(10, 0)) - {name, second}) == 3
+    for _ in range(loss_count):
+        destroy_machines(world, list_holders(world)[:1])
+        run_for(world, 0.8 * world.timeout_s)
+        assert count_replicas(world) == 3 * world.chunk_count
+        assert count_fewest_copies(world, 10) == 3

@@ -12,7 +12,6 @@ from exactring.cluster.control.context import Context
 from exactring.cluster.control.copies.disk_space import CopyBudget
 from exactring.cluster.control.copies.evacuation import Evacuation
 from exactring.cluster.control.copies.placement import MIN_HOLDER_COUNT, place_copies
-from exactring.cluster.control.copies.return_wait import compute_return_wait_s
 from exactring.cluster.control.copies.spare_saves import NO_COPIES, SpareCopies, SpareSaves
 from exactring.cluster.control.copies.stable_copies import STABLE_SAVE_COUNT, place_stable_copies
 from exactring.cluster.control.copies.surplus import SurplusCopies
@@ -65,9 +64,7 @@ class Repair:
         self._settled: set[CheckpointId] = set()  # the last round found no further copy to make
         self._prompt_round_count = PROMPT_ROUND_COUNT
         self._next_round_at_s = context.now_s + RETRY_INTERVAL * context.timeout_s
-        self._settled_at_s: float | None = None  # of the last round, if it left nothing to copy
-        self._is_spare_incomplete = False  # its copies do not wait for a lost machine
-        self._paced_machine_count: int | None = None  # at the start of the round, if it is paced
+        self._paced_machines: set[Machine] = set()  # at the start of the round, if it is paced
 
     @property
     def is_idle(self) -> bool:
@@ -114,7 +111,7 @@ class Repair:
         if publisher.is_caught_up and self._spares.choose_save(
             publisher, machines, step, generation is None, is_older_obsolete
         ):
-            self._prompt_round_count, self._is_spare_incomplete = PROMPT_ROUND_COUNT, True
+            self._prompt_round_count = PROMPT_ROUND_COUNT
             return
         if not self._copying and context.now_s >= self._next_round_at_s:
             self._prompt_round_count = max(1, self._prompt_round_count)
@@ -125,20 +122,9 @@ class Repair:
         if not is_due or self._copying or not all(machine.is_current for machine in machines):
             return
         checkpoints = _list_repaired_checkpoints(record, generation)
-        if is_waiting := generation is not None and self._awaits_lost_machine():
-            if not self._is_spare_incomplete:
-                return
-            checkpoints = list(record.spare_saves[-1:])
         if generation and any(generation.saves.is_write_awaited(c.step) for c in checkpoints):
             return
         self._start_round(published, checkpoints)
-        self._is_spare_incomplete &= self._prompt_round_count > 0
-        if not self._copies_only_spare_save(record):
-            self._settled_at_s = None
-        elif is_waiting:  # the other checkpoints follow after the wait
-            self._prompt_round_count = max(1, self._prompt_round_count)
-        elif not self._fetches:
-            self._settled_at_s = context.now_s
         if publisher.is_caught_up and is_older_obsolete():
             publisher.update_record(spare_saves=record.spare_saves[1:])
 
@@ -157,23 +143,6 @@ class Repair:
     def _is_delayed(self, record: CommitRecord, checkpoint: CheckpointId) -> bool:
         return self._is_notice_period and checkpoint not in record.spare_saves[-1:]
 
-    def _awaits_lost_machine(self) -> bool:
-        """Only its copies are missing, and each of their chunks has two others."""
-        context, roster, count = self._context, self._roster, len(self._machines)
-        if self._settled_at_s is None or context.leaving_machines:
-            return False
-        if context.now_s > self._settled_at_s + 2 * RETRY_INTERVAL * context.timeout_s:
-            return False  # paced rounds and such waits have alternated, and archives need a round
-        times_s = [at_s for at_s in roster.lost_at_s.values() if at_s >= self._settled_at_s]
-        if not times_s:  # it may have connected, but its listing counts only after its promise
-            returning = (m for m in roster.machines.values() if not roster.has_promised(m))
-            times_s = [machine.connected_at_s for machine in returning]
-        replica_count = context.run.options.count_replicas(count, count)
-        if len(times_s) != 1 or replica_count <= MIN_HOLDER_COUNT:
-            return False
-        wait_s = compute_return_wait_s(context.layout, replica_count, count, context.timeout_s)
-        return context.now_s < times_s[0] + wait_s
-
     def _copies_only_spare_save(self, record: CommitRecord) -> bool:
         return self._round_steps <= {checkpoint.step for checkpoint in record.spare_saves[-1:]}
 
@@ -190,12 +159,12 @@ class Repair:
         return self._spares.compute_pacing_s() if copy_count >= MIN_HOLDER_COUNT else 0.0
 
     def _end_pacing_if_urgent(self, machines: list[Machine], generation: Generation | None) -> None:
-        """The next round may have required copies, or the job's end waits for this one."""
-        if self._paced_machine_count is None:
+        """The next round may have lost copies to make, or the job's end waits for this one."""
+        if not self._paced_machines:
             return
-        has_second_loss = len(machines) < self._paced_machine_count - 1
-        if has_second_loss or generation is None or self._context.leaving_machines:
-            self._paced_machine_count = None
+        has_loss = not self._paced_machines.issubset(machines)
+        if has_loss or generation is None or self._context.leaving_machines:
+            self._paced_machines = set()
             for worker in self._copying:
                 self._context.send(worker.connection_id, protocol.EndCopyPacing())
 
@@ -278,7 +247,7 @@ class Repair:
         self._fetches, largest_count = fetches, max(chunk_counts.values(), default=0)
         self._round_steps = {step for items in fetches.values() for step, _ in items}
         pacing_s = self._choose_pacing_s(published, largest_count)
-        self._paced_machine_count = len(machines) if pacing_s else None
+        self._paced_machines = set(machines if pacing_s else ())
         for machine, machine_fetches in fetches.items():
             worker = machine.choose_worker()
             self._copying.add(worker)

@@ -21,7 +21,6 @@ MAX_POSTPONEMENT_S = 90.0  # a longer failure timeout does not spread the failur
 # While failures recur, a prefetched join is held for this many of their intervals after the last.
 MAX_HOLD_IN_FAILURE_INTERVALS = 2
 FAILURE_INTERVAL_COUNT = 3  # the longest of these counts, since one cause can end two generations
-MAX_HELD_SHARE_COUNT = 2  # no more than the replicas of this many machines wait for a failure
 
 
 class Admission:
@@ -29,8 +28,8 @@ class Admission:
 
     A postponed join is only a probation. Its joiners enter with the next change that a failure
     forces, or are prepared again when the postponement ends (journal/membership-changes.md).
-    A held join is prefetched as well, so that the same change restores its lost replicas. Without
-    joiners, the moves of those replicas are held alike (journal/held-joins.md).
+    A held join is prefetched as well, and also enters with that change (journal/held-joins.md).
+    Neither delays a missing replica (journal/bugs/KB43-lost-replicas-wait.md).
     """
 
     def __init__(self, context: Context, roster: Roster) -> None:
@@ -71,7 +70,7 @@ class Admission:
         stable = [w for w in joiners if w.hello.machine.name not in self._unstable_machines]
         may_postpone = not (is_urgent or generation.has_deferred_moves)
         is_postponed = may_postpone and self._is_join_postponed(generation, joiners)
-        may_hold = not is_urgent and self._is_join_held(generation, joiners)
+        may_hold = may_postpone and self._is_join_held(generation, joiners)
         if current := self._running or self._passed:
             # A machine that comes back takes its lost replicas, so no other needs to copy them.
             is_extensible = not current.joiners or (current.is_postponed and not self._running)
@@ -143,9 +142,7 @@ class Admission:
         hold_s = min(MAX_HOLD_IN_FAILURE_INTERVALS * interval_s, self._max_postponement_s)
         if self._context.leaving_machines or self._context.now_s >= self._failed_at_s + hold_s:
             return False
-        if self._compute_amortization_time_s(generation, joiners) < interval_s:
-            return False
-        return generation.count_missing_shares() <= MAX_HELD_SHARE_COUNT
+        return self._compute_amortization_time_s(generation, joiners) >= interval_s
 
     def _has_time_to_prepare(self) -> bool:
         """A failure would cancel the new preparation, and then no joiner enters."""

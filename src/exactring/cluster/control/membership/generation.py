@@ -20,7 +20,6 @@ from exactring.cluster.control.copies.placement import (
     list_held_chunks,
     place_on_workers,
 )
-from exactring.cluster.control.copies.return_wait import compute_return_wait_s
 from exactring.cluster.control.health.heartbeats import LARGE_CLUSTER_MACHINE_COUNT
 from exactring.cluster.control.membership.plan_tree import send_starts
 from exactring.cluster.control.membership.restore import (
@@ -69,7 +68,7 @@ class Generation:
         self.detours: tuple[protocol.Detour, ...] = ()  # set before start, or by adopt
         self.plan: protocol.Plan | None = None  # set by start or adopt
         self.has_deferred_moves = False  # the holders are not yet those of a balanced placement
-        self.moves_due_at_s = context.now_s  # until then, a lost machine may take its chunks back
+        self.moves_due_at_s = context.now_s  # until then, a suspect may take its chunks back
         self.departing_workers: set[Worker] = set()  # they are not in the prepared successor
         self.is_training = False
         self.is_halting = False
@@ -97,17 +96,15 @@ class Generation:
         successor: Successor | None,
         previous: "Generation | None",
     ) -> None:
-        """Send the plan. successor is what the workers have prepared during previous."""
+        """Send the plan. successor is what the workers have prepared.
+
+        previous is given only if none of its workers is lost. Its holders then keep their chunks.
+        """
         prepared_chunks = successor.held_chunks if successor else {}
         prepared = successor.plan if successor and list(prepared_chunks) == self.workers else None
         holders = _decode_holders(prepared) if prepared else None
-        if holders is None and previous and point.step < last_step:
-            holders = self._keep_holders(point, previous, successor)
-            has_one_copy = (
-                point.count_memory_copies(self._context.layout.chunk_count) < MIN_HOLDER_COUNT
-            )
-            if successor and first_save == "skipped" and has_one_copy:
-                first_save = "background"
+        if previous and not successor and point.step < last_step:
+            holders = self._keep_holders(point, previous)
         if holders is None:
             holders = self._place_chunks(point, prepared_chunks)
             if first_save == "skipped":  # some chunk of the saved step may have only one copy
@@ -209,14 +206,6 @@ class Generation:
         chunk_lists = (chunks for worker, chunks in pairs if is_counted(worker))
         return count_fewest_copies(chunk_lists, self._context.layout.chunk_count)
 
-    def count_missing_shares(self) -> float:
-        """Return the replicas without a holder, in units of the largest machine's replicas."""
-        assert self.plan is not None, f"generation {self.number} has not started"
-        counts: Counter[str] = Counter()
-        for member, chunks in zip(self.members, self.held_chunks, strict=True):
-            counts[member.machine] += len(chunks)
-        return (_decode_holders(self.plan).size - counts.total()) / max(counts.values())
-
     def request_end(self) -> None:
         """Let the workers finish their step, so that no work is lost and no weights need repair."""
         if not self._is_ending:
@@ -250,22 +239,15 @@ class Generation:
             self.save_count += 1
             self.is_complete = saved.is_last
 
-    def _keep_holders(
-        self, point: RestorePoint, previous: "Generation", successor: Successor | None
-    ) -> Int32Array | None:
-        """Return the holders of successor, or else of previous, that are members, if enough."""
-        options, plan = self._context.run.options, (successor or previous).plan
+    def _keep_holders(self, point: RestorePoint, previous: "Generation") -> Int32Array | None:
+        """Return the holders of previous that are members, if they are enough."""
+        options, plan = self._context.run.options, previous.plan
         if plan is None or options.replicas == "all":
-            return None
-        if successor and self._context.leaving_machines:
             return None
         new_ranks = [self.ranks.get(worker, NO_PEER) for worker in previous.workers]
         pairs = zip(new_ranks, previous.held_chunks, strict=True)
         if not all(point.in_memory[r].issuperset(chunks) for r, chunks in pairs if r != NO_PEER):
             return None  # its moves are unfinished, so other workers may have the copies
-        if successor:
-            new_ranks = [self.ranks.get(worker, NO_PEER) for worker in successor.held_chunks]
-        had_deferred_moves = previous.has_deferred_moves and not successor
         machine_count = len({member.machine for member in self.members})
         holders = keep_holders(
             _decode_holders(plan),
@@ -276,11 +258,9 @@ class Generation:
         if holders is None:
             return None
         is_unchanged = new_ranks == list(range(len(self.workers)))
-        self.has_deferred_moves = had_deferred_moves or not is_unchanged
-        layout, timeout_s = self._context.layout, self._context.timeout_s
-        wait_s = compute_return_wait_s(layout, holders.shape[1], machine_count, timeout_s)
-        self.moves_due_at_s += max(timeout_s, wait_s)
-        if had_deferred_moves:
+        self.has_deferred_moves = previous.has_deferred_moves or not is_unchanged
+        self.moves_due_at_s += self._context.timeout_s
+        if previous.has_deferred_moves:
             self.moves_due_at_s = previous.moves_due_at_s
         return holders
 

@@ -284,7 +284,8 @@ class GenerationStarter:
         first_save = self._choose_first_save(point, last_step)
         if first_save == "skipped" and not self._has_two_ledgers(point, workers, memories):
             first_save = "background"
-        generation.start(point, last_step, first_save, successor, self._find_patched_generation())
+        patched = self._find_patched_generation(generation)
+        generation.start(point, last_step, first_save, successor, patched)
         self._state.generation, self._state.has_started, self._state.external = (
             generation,
             True,
@@ -300,12 +301,15 @@ class GenerationStarter:
             source="memory" if generation.uses_memory else "disk" if point.step else "initial",
         )
 
-    def _find_patched_generation(self) -> Generation | None:
-        """Return the previous one, unless it had a machine whose return a quarantine rules out."""
-        previous, find_quarantine = self._state.previous, self._roster.policy.find_quarantine
-        if previous and any(find_quarantine(worker.hello.machine) for worker in previous.workers):
-            return None
-        return previous
+    def _find_patched_generation(self, generation: Generation) -> Generation | None:
+        """Return the previous one, if generation lacks none of its workers but suspects."""
+        previous, roster = self._state.previous, self._roster
+        absent = set(previous.workers).difference(generation.workers) if previous else ()
+        may_return = (
+            roster.is_suspect(worker) and not roster.policy.find_quarantine(worker.hello.machine)
+            for worker in absent
+        )
+        return previous if all(may_return) else None
 
     def _choose_first_save(self, point: RestorePoint, last_step: int) -> protocol.FirstSave:
         """The saves keep their schedule, as long as the generations reach a step that can save."""

@@ -122,6 +122,8 @@ class Recovery(RecoveryState):
             self._context.is_pass_due |= generation is self.generation
         elif self._roster.is_suspect(worker) and not (self.is_complete or worker.is_leaving):
             self._losses.record_suspect_loss(worker, silence_s)
+        if generation and self._roster.is_suspect(worker):
+            generation.moves_due_at_s = self._context.now_s
         self.survey.stop_waiting(worker)
 
     def record_suspects(self, suspects: list[Worker]) -> None:
