@@ -12,7 +12,7 @@ class Ring:
         self._world, self._number, self._plan = world, number, plan
         self._workers = [world.ports[member.port] for member in plan.members]
         self._step, self._is_synchronized, self._is_last = plan.step, False, False
-        self._progress_at_s = self._stalled_at_s = world.clock.now_s
+        self._progress_at_s = self._stalled_at_s = self._applied_at_s = world.clock.now_s
         world.clock.call_later(0, self._advance)
 
     def _is_member(self, worker):
@@ -57,8 +57,10 @@ class Ring:
         workers, plan = self._workers, self._plan
         if not self._is_synchronized:
             self._synchronize()
-        elif self._is_last or (self._waits_for_publication() and any(w.is_saving for w in workers)):
+        elif self._is_last:
             pass
+        elif self._waits_for_publication() and any(w.is_saving for w in workers):
+            self._report_publication_wait()
         elif self._step + 1 in self._world.corrupted_steps:
             self._world.corrupted_steps.remove(self._step + 1)
             for worker in workers:
@@ -72,7 +74,9 @@ class Ring:
             is_last = self._step + 1 == plan.last_step or any(w.is_halting for w in workers)
             is_forced = is_last or plan.archives.includes_step(self._step + 1)
             is_busy = any(worker.is_saving for worker in workers)
-            if not (is_forced and is_busy):
+            if is_forced and is_busy:
+                self._report_publication_wait()
+            else:
                 self._step += 1
                 self._finish_step(workers)
                 if not is_forced and any(w.ending_generation == self._number for w in workers):
@@ -81,6 +85,16 @@ class Ring:
                         worker.start = None
                 elif is_forced or (not is_busy and self._is_save_due()):
                     self._save(is_last)
+
+    def _report_publication_wait(self):
+        """Without a paused worker, the reports would only add pings that all answer."""
+        world, now_s = self._world, self._world.clock.now_s
+        if now_s - max(self._applied_at_s, self._stalled_at_s) > STALL_DELAY_S and any(
+            w.is_alive and w.is_paused for workers in world.workers.values() for w in workers
+        ):
+            self._stalled_at_s = now_s
+            for worker in self._workers:
+                worker.report_stall()
 
     def _is_save_due(self):
         if self._plan.save_interval_s is None:
@@ -106,6 +120,7 @@ class Ring:
     def _apply_step(self):
         """All holders apply the step, and only some finish it: the others are left pending."""
         assert len(self._workers) >= self._world.scenario.min_workers
+        self._applied_at_s = self._world.clock.now_s
         for worker in self._workers:
             worker.pending_generation = self._number
         random = self._world.clock.random

@@ -28,6 +28,8 @@ from exactring.cluster.control.commit.voters import (
     choose_voters,
     list_stable_machines,
     list_zone_members,
+    may_replace_voters,
+    omit_candidates,
 )
 from exactring.cluster.control.context import Context
 from exactring.cluster.control.copies.pinned_saves import PinnedSaves
@@ -71,6 +73,7 @@ class Publisher:
         memberships = absent, *head.memberships[::-1]
         self.known_machines = _index_by_name(m for members in memberships for m in members)
         self._proposal: History | None = None
+        self._is_awaited = False  # the steps have stalled while _proposal waited for a suspect
         self._known_usable: list[Machine] = []  # the roster's list when known_machines was updated
         self._slow_voters = SlowVoters(context)
         self._stall = ProposalStall(context)
@@ -212,6 +215,17 @@ class Publisher:
             is_blocked = find_missing_writers(members, usable, self._context.retired_disk_ids)
             self._is_dirty = len(usable) >= 2 and not usable.issuperset(members) and not is_blocked
 
+    def list_late_voters(self) -> list[Machine]:
+        """Return those that have not stored the proposal."""
+        if (proposal := self._proposal) is None:
+            return []
+        voters = self._find_usable(proposal.record.members)
+        return [machine for machine in voters if not _has_stored(machine, proposal.record)]
+
+    def record_stall(self) -> None:
+        """The steps wait for no suspect, so they may be waiting for the proposal."""
+        self._is_awaited = not self._find_suspects().isdisjoint(self.list_late_voters())
+
     def finish_recording(self) -> None:
         assert self.recording is not None
         previous, record = self.published, self.recording.record
@@ -300,6 +314,10 @@ class Publisher:
             return machines
         return list_stable_machines(machines, latest.record) or machines
 
+    def _find_suspects(self) -> set[Machine]:
+        roster = self._roster
+        return {roster.get_machine(roster.workers[key]) for key in roster.suspicion.suspects}
+
     def _choose_next_voters(self, latest: History, usable: list[Machine]) -> list[Machine]:
         """Return the members of a record to propose now; none if there is no need for one."""
         # One machine is enough only to tell readers the head, after the others were retired.
@@ -313,6 +331,9 @@ class Publisher:
             fast = [machine for machine in present if _has_stored(machine, self._proposal.record)]
             # Successors join with a later record, so that this one waits for nobody new.
             is_overdue = self._slow_voters.exclude_overdue(present, fast, usable)
+            if self._is_awaited and self._find_suspects().issuperset(set(present) - set(fast)):
+                eligible = self._list_eligible(usable, latest)
+                is_overdue = is_overdue or may_replace_voters(present, fast, eligible)
             return choose_voters(fast, members, move_count=0) if is_overdue else []
         # A machine that has given notice gets no new vote, even if its handover has not started.
         incumbents = members if self._memberships else set()
@@ -322,6 +343,8 @@ class Publisher:
         staying = [machine for machine in usable if machine.id.name not in leaving]
         staying = staying if len(staying) >= 2 else usable
         candidates = self._slow_voters.list_candidates(self._list_eligible(staying, latest))
+        if suspects := {m for m in self._find_suspects() if m.id not in members}:
+            candidates = omit_candidates(candidates, suspects)
         voters = choose_voters(candidates, members, move_count=int(self._is_dirty))
         if self._proposal or self._is_dirty or self.published is None:
             return voters
@@ -353,7 +376,8 @@ class Publisher:
         )
         self.check_record()
         check_entry(latest.entries, record.step)
-        self._proposal, self._is_dirty = replace(latest, record=record), False
+        self._proposal = replace(latest, record=record)
+        self._is_dirty = self._is_awaited = False
         self._slow_voters.start_timer()
         self._stall.reset_timer()
 

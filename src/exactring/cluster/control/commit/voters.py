@@ -55,7 +55,7 @@ class SlowVoters:
         They stay if a quorum that outlives the loss of a zone cannot be found in usable otherwise.
         """
         context = self._context
-        if not max(1, len(voters) // 2) < len(fast) < len(voters):
+        if not _is_partial_majority(fast, voters):
             return False
         elapsed_s = context.now_s - self._proposed_at_s
         if self._majority_time_s is None:
@@ -64,13 +64,9 @@ class SlowVoters:
         timeout = SMALL_MEMBERSHIP_TIMEOUT_FACTOR if is_small else SLOW_VOTER_TIMEOUT_FACTOR
         if elapsed_s < max(timeout * context.timeout_s, SLOW_VOTER_RATIO * self._majority_time_s):
             return False
-        if not _spans_two_domains(fast, voters):
+        if not may_replace_voters(voters, fast, self.list_candidates(usable)):
             return False
         slow = [machine for machine in voters if machine not in fast]
-        candidates = self.list_candidates(usable)
-        remaining = [machine for machine in candidates if machine not in slow]
-        if _is_whole_zone_slow(fast, voters) or _lowers_zone_tolerance(remaining, candidates):
-            return False
         until_s = context.now_s + SLOW_VOTER_EXCLUSION * context.timeout_s
         self._excluded_until_s |= dict.fromkeys(slow, until_s)
         self._record_delays(slow)
@@ -104,6 +100,26 @@ class SlowVoters:
             elif machine.pending_request_worker is None:
                 self._late_once.remove(machine)
                 self._excluded_until_s.pop(machine, None)
+
+
+def may_replace_voters(
+    voters: Sequence[Machine], fast: Sequence[Machine], candidates: Sequence[Machine]
+) -> bool:
+    """Return whether a record can do without the voters outside fast, and their zones can too."""
+    if not (_is_partial_majority(fast, voters) and _spans_two_domains(fast, voters)):
+        return False
+    slow = set(voters).difference(fast)
+    remaining = [machine for machine in candidates if machine not in slow]
+    return not (_is_whole_zone_slow(fast, voters) or _lowers_zone_tolerance(remaining, candidates))
+
+
+def omit_candidates(candidates: list[Machine], omitted: Collection[Machine]) -> list[Machine]:
+    """Return candidates without omitted, unless a failure domain or a zone needs those."""
+    remaining = [machine for machine in candidates if machine not in omitted]
+    is_enough = _spans_two_domains(remaining, candidates)
+    return (
+        remaining if is_enough and not _lowers_zone_tolerance(remaining, candidates) else candidates
+    )
 
 
 def list_stable_machines(machines: list[Machine], record: CommitRecord) -> list[Machine]:
@@ -172,6 +188,10 @@ def count_zone_voters(zone_sizes: Sequence[int]) -> list[int]:
 
 def map_domains(machines: Sequence[Machine]) -> dict[str, Domain]:
     return map_failure_domains({machine.id.name: machine.zone for machine in machines})
+
+
+def _is_partial_majority(fast: Sequence[Machine], voters: Sequence[Machine]) -> bool:
+    return max(1, len(voters) // 2) < len(fast) < len(voters)
 
 
 def _spans_two_domains(subset: Sequence[Machine], machines: Sequence[Machine]) -> bool:

@@ -220,7 +220,7 @@ class Recovery(RecoveryState):
         elif isinstance(message, protocol.EntriesSent):
             generation.receive_entries(worker)
         elif isinstance(message, protocol.Stalled):
-            self._ping_workers(generation.workers)
+            self._receive_stall(generation)
         elif isinstance(message, protocol.GenerationEnded):
             self._end_prepared_generation()
         elif isinstance(message, protocol.FirstStepCompleted):
@@ -229,6 +229,13 @@ class Recovery(RecoveryState):
                 self._losses.record_first_step(generation)
                 self._context.log("training_resumed", phases_s=message.phases_s)
             generation.record_phases(worker, message.phases_s)
+
+    def _receive_stall(self, generation: Generation) -> None:
+        if not any(map(self._roster.is_suspect, generation.workers)):
+            self._publisher.record_stall()
+        voters = self._publisher.list_late_voters()  # a joiner votes before it is a member
+        others = (w for m in voters for w in m.workers.values() if w not in generation.ranks)
+        self._ping_workers([*generation.workers, *others])
 
     def _supervise_generation(self, generation: Generation, workers: list[Worker]) -> None:
         self._find_second_zone(generation)
