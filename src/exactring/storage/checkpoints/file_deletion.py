@@ -5,6 +5,7 @@ from collections.abc import Container
 from contextlib import suppress
 from pathlib import Path
 
+from exactring.object_store import is_symbolic_link
 from exactring.system.files import TEMPORARY_SUFFIX
 
 
@@ -22,7 +23,7 @@ def delete_matching_files(
     """
     pattern = compile_file_pattern(name_pattern)
     with suppress(OSError):
-        for path in () if directory.is_symlink() else directory.iterdir():
+        for path in () if is_symbolic_link(directory) else directory.iterdir():
             if pattern.fullmatch(path.name) and path.name not in kept_names:
                 with suppress(OSError):
                     path.unlink()

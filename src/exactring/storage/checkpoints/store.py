@@ -15,6 +15,7 @@ import secrets
 from collections.abc import Callable, Collection, Iterable, Iterator
 from pathlib import Path
 
+from exactring.object_store import is_present
 from exactring.storage.checkpoints.chunk_file import (
     ChunkLocation,
     ChunkState,
@@ -133,7 +134,7 @@ class CheckpointStore:
         """Delete the unfinished chunk files of dead processes. All writers share one host."""
         for step in self._list_steps():
             for path in self._list_files(step, f".*-*.chunks.*{TEMPORARY_SUFFIX}"):
-                if not Path("/proc", path.name[1:].partition("-")[0]).exists():
+                if not is_present(Path("/proc", path.name[1:].partition("-")[0])):
                     with contextlib.suppress(OSError):
                         path.unlink()
 
