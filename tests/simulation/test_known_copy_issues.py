@@ -40,16 +40,3 @@ def test_leave_shrinks_a_finished_job_to_two_machines():
     run_for(world, 2)
     terminate_machines(world, names := list(world.workers)[:1], notice_s=60)
     assert list_exit_codes(world, names) == [0]
-
-
-@expect_failure("a vote moves only by a record on most voters' disks")
-def test_voters_with_full_disks_hand_over_to_new_machines():
-    world = create_world(3, 40)
-    run_until_step(world, 40)
-    run_for(world, 2)
-    world.full_disks.update(names := list(world.workers))
-    for _ in names:
-        world.add_machine()
-    run_for(world, 2)
-    terminate_machines(world, names, notice_s=60)
-    assert set(list_exit_codes(world, names)) == {0}

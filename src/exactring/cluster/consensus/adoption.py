@@ -28,12 +28,26 @@ def adopt_run(run: RetainedRun, evidence: head.Evidence) -> RetainedRun:
     """
     if run.is_adopted or find_adoption_wait(run, evidence):
         return run
-    memberships = _list_memberships(run, evidence)
+    return _mark_adopted(run, _list_memberships(run, evidence), evidence)
+
+
+def _mark_adopted(
+    run: RetainedRun, memberships: tuple[Membership, ...], evidence: head.Evidence
+) -> RetainedRun:
     # Under their current disk ids, the holders are known even after the run is removed by hand.
     [holders] = head.resolve_members([run.holders], run, evidence)
     return replace(
         run, order=(0, 0), members=(), predecessors=memberships, zone_members=(), holders=holders
     )
+
+
+def adopt_finished_run(run: RetainedRun, evidence: head.Evidence) -> RetainedRun:
+    """Return run as adopted if its last step is published: no absent voter can know a later one."""
+    if run.is_adopted or run.unconfirmed or not run.is_finished:
+        return run
+    heard = {report.machine for report in evidence.reports}
+    memberships = (tuple(filter(heard.__contains__, m)) for m in _list_memberships(run, evidence))
+    return _mark_adopted(run, tuple(dict.fromkeys(filter(None, memberships))), evidence)
 
 
 def find_adoption_wait(run: RetainedRun, evidence: head.Evidence) -> AdoptionWait | None:

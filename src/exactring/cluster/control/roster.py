@@ -35,6 +35,9 @@ LEDGER_COPY_IN_TIMEOUTS = 12
 MAX_KEPT_USAGE_COUNT = 8
 # These findings only cost time. With broken links, keeping a zone could stop all training.
 KINDS_KEPT_FOR_ZONES = "flapping", "slow"
+# A leaving machine with such a quarantine may store records in the space that it has reserved.
+FULL_DISK_REASON_PREFIXES = "its disk failed", "it failed its probation"
+MAX_LEAVE_FINDING_COUNT = 4  # after these, its disk evidently stores no record
 DISK_USAGE_COUNT = 8  # kept for each machine; a voter reports two for each record
 
 
@@ -106,6 +109,7 @@ class Machine:
     disk_usages: deque[DiskUsage] = field(default_factory=lambda: deque(maxlen=DISK_USAGE_COUNT))
     copied_order: tuple[int, int] = (0, 0)  # of a record that it has copied since it sent state
     is_preemptible: bool = False
+    leave_finding_count: int = 0  # since its notice
     is_detached: bool = False  # it is leaving, and only its disk still matters
     # By machine of another name with this disk id: the time of its first attempt to connect.
     claimed_at_s: dict[MachineId, float] = field(default_factory=dict)
@@ -315,7 +319,10 @@ class Roster:
         Without an excluded voter, the last usable machine could not record that exclusion.
         """
         quarantine = self.policy.find_quarantine(machine.id)
-        return quarantine is None or (quarantine.may_vote and len(self.list_usable()) == 1)
+        if quarantine is None or (quarantine.may_vote and len(self.list_usable()) == 1):
+            return True
+        is_leaving = machine.is_leaving and machine.leave_finding_count < MAX_LEAVE_FINDING_COUNT
+        return is_leaving and quarantine.reason.startswith(FULL_DISK_REASON_PREFIXES)
 
     def is_usable_voter(self, machine: Machine) -> bool:
         return self._is_following(machine) and self.may_vote(machine)
@@ -358,6 +365,9 @@ class Roster:
         A caller with many findings passes one spare for all, which saves counting it for each.
         """
         machine = self.machines.get(finding.machine.name)
+        if machine and machine.is_leaving:
+            is_full = finding.reason.startswith(FULL_DISK_REASON_PREFIXES)
+            machine.leave_finding_count += 1 if is_full else MAX_LEAVE_FINDING_COUNT
 
         def take_spare() -> bool:
             capacity = spare or self.count_spare_capacity()

@@ -25,6 +25,7 @@ from exactring.storage.directories.machine_record import (
     repair_machine_record,
     update_machine_record,
 )
+from exactring.storage.directories.record_space import release_record_space
 from exactring.storage.directories.run_deletion import (
     delete_superseded_runs,
     free_exported_runs,
@@ -86,6 +87,7 @@ def is_switch_requested(directory: Path) -> bool:
 
 def finish_switch(directory: Path) -> None:
     """Perform the requested switch, or the rest of it. No worker may be using directory."""
+    release_record_space(directory)  # for the next run's empty history, until the first Probe
     repair_machine_record(directory)  # no file moves on the evidence of one copy
     if (switch := read_machine_record(directory).switch) is None:
         return

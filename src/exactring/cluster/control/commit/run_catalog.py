@@ -29,6 +29,7 @@ class RunCatalog:
         self._other_disk_ids: dict[str, frozenset[str]] = {}  # by a machine's current disk id
         self._restored_disk_ids: dict[str, frozenset[str]] = {}  # likewise
         self._checked_usable: list[Machine] | None = None  # the roster's list at the last attempt
+        self._leaving_ids: set[MachineId] = set()  # that have given notice in this term
         self._proposed_run_ids: set[str] = set()  # the adopted ones
 
     def add_runs(self, runs: Iterable[RetainedRun]) -> None:
@@ -68,6 +69,11 @@ class RunCatalog:
         if self.runs and (usable := self._roster.list_usable()) is not self._checked_usable:
             self._adopt_runs()
             self._checked_usable = usable
+
+    def record_leave(self, machine: MachineId) -> None:
+        """A finished run no longer waits for its absent voters once one of the others leaves."""
+        self._leaving_ids.add(machine)
+        self._checked_usable = None
 
     def repeat_adoptions(self, accepts_unknown_saves: bool) -> None:
         """Call it after a retirement."""
@@ -116,10 +122,17 @@ class RunCatalog:
             retired_disk_ids=retired,
             accepts_unknown_saves=self._accepts_unknown_saves,
         )
-        self._replace_runs(tuple(adoption.adopt_run(run, evidence) for run in self.runs))
+        self._replace_runs(tuple(self._adopt_run(run, evidence) for run in self.runs))
         for run in (run for run in self.runs if run.needs_voters and not run.is_adopted):
             if wait := adoption.find_adoption_wait(run, evidence):
                 self.adoption_waits[run.run_id] = wait
+
+    def _adopt_run(self, run: RetainedRun, evidence: Evidence) -> RetainedRun:
+        run = adoption.adopt_run(run, evidence)
+        leaving = (report for report in evidence.reports if report.machine in self._leaving_ids)
+        disk_ids = {key for r in leaving for key in (r.machine.disk_id, *r.other_disk_ids)}
+        has_leaving_voter = not disk_ids.isdisjoint(list_unmoved_voters([run]))
+        return adoption.adopt_finished_run(run, evidence) if has_leaving_voter else run
 
     def add_deletions(self, deletions: Iterable[tuple[str, DeletedRun]]) -> None:
         for run_id, deletion in deletions:

@@ -86,6 +86,7 @@ class Handover:
         worker.is_leaving, self._noticed_at_s = True, self._context.now_s
         self._workers.add(worker)
         self._noticed_machines.add(worker.hello.machine)
+        self._state.discovery.catalog.record_leave(worker.hello.machine)
 
     def receive_confirmation(self, machine: Machine, message: protocol.CopiesConfirmed) -> None:
         if leave := self._leaves.get(machine):

@@ -1,5 +1,6 @@
 """Answering the leader's requests about this machine's data directory."""
 
+import errno
 import logging
 import os
 from contextlib import closing, suppress
@@ -15,6 +16,7 @@ from exactring.cluster.worker.resources import Resources, Send
 from exactring.cluster.worker.threads import RESTART_EXIT_CODE
 from exactring.storage.directories.blobs import DamagedHistoryError
 from exactring.storage.directories.ledger_spool import LedgerSpool
+from exactring.storage.directories.record_space import release_record_space, reserve_record_space
 from exactring.storage.directories.run_deletion import free_exported_runs, retry_on_full_disk
 from exactring.storage.directories.run_switch import request_switch
 from exactring.storage.directories.stored_runs import describe_runs, mark_run_ended
@@ -30,7 +32,7 @@ def answer_request(
     try:
         with closing(entries), resources.watchdog.watch_operation() as key:
             entries.record_progress = partial(resources.watchdog.record_progress, key)
-            reply = _perform_request(resources, request, entries, send)
+            reply = _perform_with_reserved_space(resources, request, entries, send)
     except DamagedHistoryError as error:
         restart_as_new_disk(error)
     except OSError as error:
@@ -82,6 +84,26 @@ def restart_without_history(resources: Resources) -> NoReturn:
 def restart_as_new_disk(error: DamagedHistoryError) -> NoReturn:
     _logger.error("restarting, because the data directory changed: %s", error)
     os._exit(RESTART_EXIT_CODE)
+
+
+def _perform_with_reserved_space(
+    resources: Resources, request: protocol.MachineRequest, entries: LedgerSpool, send: Send
+) -> protocol.WorkerMessage:
+    """Only a leaving machine uses that space, because its vote moves by a record on its disk."""
+    directory = resources.settings.data_directory
+    if isinstance(request, protocol.Probe):
+        reserve_record_space(directory)
+    try:
+        return _perform_request(resources, request, entries, send)
+    except OSError as error:
+        is_full = error.errno in (errno.ENOSPC, errno.EDQUOT)
+        if not (is_full and resources.supervisor.is_machine_leaving):
+            raise
+    release_record_space(directory)
+    try:
+        return _perform_request(resources, request, entries, send)
+    finally:
+        reserve_record_space(directory)
 
 
 def _perform_request(

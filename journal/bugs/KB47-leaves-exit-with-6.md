@@ -1,0 +1,47 @@
+# A planned leave exited with 6 instead of handing over
+
+**Found by** the independent test of a machine's lifecycle, and a comparison with d4ffc713. There were three cases.
+
+## Most voters' disks are full: fixed
+
+**Cause.** A vote moves by a record on a write quorum of the old voters. A full disk could not store it, and the leader sent none to a quarantined machine.
+
+**Fix.** Each data directory has a file that reserves 256 KiB. A leaving machine frees it for the duration of a request that has failed for lack of space. A switch of runs frees it too, so that the workers can start.
+The leader sends records to a leaving machine whose quarantine is for its disk or its probation, and gives up after four more failures.
+
+It still exits with 6 if the record does not fit that space either: another program takes it in that moment, or the disk lacks that much of the ledger. Releasing the disk without the record is unsafe. Started again, the old voters would be a quorum that knows nothing of the new ones.
+
+**Tests.** `tests/faults/test_full_voters.py`, on ext4 without a free block, and `test_quarantined_voters_with_full_disks_hand_over_to_new_machines` in `tests/simulation/test_overlapping_leaves.py`.
+
+**Cost.** 256 KiB on each disk.
+
+## Another voter of an unexported inactive run is lost: fixed for a finished run
+
+**Cause.** An [adoption](../cluster-record.md) needs every voter, because an absent one may know a later step. No step follows a job's last one.
+
+**Fix.** Once one of its voters leaves, a run whose last step is published is adopted without the absent voters. The present ones are its predecessors, so none is released before the adoption is stored.
+
+**Test.** `tests/cli/test_leaves_with_lost_voters.py`, which deletes the released disks and exports the run.
+
+**An unfinished run cannot be adopted so.** Let A and B be present, and C absent.
+
+| History | What is right |
+|---|---|
+| C's disk is lost | The head is that of A and B |
+| A and B were down and were retired, and C published later steps with new machines | The head is later, and only C's side knows it |
+
+A and B have the same bytes in both, and the next job's store knows nothing of that run. After an adoption, the run's next leader would need nobody from C's side, and in the second history would move the saved step back.
+
+This proves only that no adoption is safe. d4ffc713 instead moved each vote to another disk, which keeps C a voter. That second protocol was [removed](../cluster-record.md#problem) after it had left votes on released disks and revived deleted runs, and I did not build it again.
+The disks are kept, the status names C, and `retire` ends the wait.
+
+## An idle job would shrink to two machines: two promises require it
+
+Let A of the voters A, B and C get SIGTERM while the job is idle. Nothing yet tells these histories apart:
+
+| History | What the manual promises |
+|---|---|
+| A exits with 0, and its disk is released. Later B is lost | Losses at different times do not add up, so the leader goes on with C and a new machine. C alone is then a write quorum |
+| The cluster is shut down in turn. Later A and B start, with the store | An idle job keeps three voters, and two of them resume it ([1.18](1.18-status-poll-removes-voters.md)). A and B are then a read quorum |
+
+Those two quorums share no machine, so a protocol that grants both lets two leaders publish without hearing of each other. The manual decides for the second, and exit code 6 says that the disk still has a vote.

@@ -1,0 +1,48 @@
+"""Planned leaves of the voters of an unexported inactive run, of which another voter is lost."""
+
+import shutil
+
+import pytest
+
+from exactring.storage.directories.stored_runs import describe_runs
+from tests.support.cli.run_switching import TIMEOUT_S
+from tests.support.cli.run_switching import weeks as weeks
+from tests.support.commands import run_json_command, wait_for_status, write_job_file
+
+pytestmark = pytest.mark.slow
+
+
+def replace_voters(directory, weeks, job, lost_names, *options):
+    """Run job on a, b and c, and release them in the next week. Return the run id."""
+    machines = dict(zip("abc", weeks.start_machines(names="abc"), strict=True))
+    weeks.run_week(job, "first", "--min-workers", 3, *options)
+    run_id = describe_runs(directory / "a").current.run_id
+    for name in lost_names:
+        machines[name].kill()
+        machines.pop(name).wait(TIMEOUT_S)
+    weeks.start_machines(names="def")
+    with weeks.start_week(write_job_file(directory / "2.toml", 10**6, seed=2), "second"):
+        wait_for_status(weeks.url, lambda s: s.saved_step and s.worker_count == 3 + len(machines))
+        for machine in machines.values():
+            machine.terminate()
+        assert {machine.wait(TIMEOUT_S) for machine in machines.values()} == {0}
+    for name in "abc":
+        shutil.rmtree(directory / name)
+    return run_id
+
+
+@pytest.mark.parametrize(("lost_names", "store_name"), [("c", "first"), ("bc", "empty")])
+def test_finished_run_needs_neither_lost_nor_released_voters(
+    tmp_path, weeks, lost_names, store_name
+):
+    job = write_job_file(tmp_path / "1.toml", steps=12)
+    run_id = replace_voters(tmp_path, weeks, job, lost_names)
+    with weeks.start_week(job, store_name):
+        status = wait_for_status(weeks.url, lambda status: status.state == "finished")
+        result = run_json_command("export", weeks.url, "--output", tmp_path / "bundle")
+    assert (status.run_id, status.saved_step, result["checkpoint_steps"][-1]) == (run_id, 12, 12)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="c may know a later step")
+def test_voters_of_a_stopped_run_leave_without_the_lost_one(tmp_path, weeks):
+    replace_voters(tmp_path, weeks, write_job_file(tmp_path / "1.toml"), "c", "--until-step", 5)
