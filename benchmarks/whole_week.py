@@ -19,6 +19,7 @@ from pathlib import Path
 from typing import Any
 
 from benchmarks.observation import EXACTRING
+from benchmarks.wide_loans import ROWS_PER_DAY
 from benchmarks.workloads import EMBEDDING_SIZE, WORKLOADS
 
 SAMPLES_PER_RECORD = 1.3
@@ -73,8 +74,9 @@ def run_stage(directory: Path, name: str, *arguments: object) -> dict[str, Any]:
     return result
 
 
-def edit_job(path: Path, sample_count: int, assignments: list[str]) -> None:
-    """Give the job of `init` the weekly model, sample_count samples and an exclusion range."""
+def edit_job(path: Path, record_count: int, assignments: list[str]) -> None:
+    """Give the job of `init` the weekly model and, if that is a small share, an exclusion range."""
+    sample_count = round(SAMPLES_PER_RECORD * record_count)
     text = path.read_text()
     values = WEEKLY_SETTINGS | dict(assignment.split("=", 1) for assignment in assignments)
     batch_size = int(values["global_batch_size"])
@@ -84,7 +86,7 @@ def edit_job(path: Path, sample_count: int, assignments: list[str]) -> None:
         text, match_count = re.subn(rf"(?m)^{key} = .*$", f"{key} = {value}", text, count=1)
         if not match_count:
             raise SystemExit(f"{path} has no key {key}")
-    path.write_text(text + EXCLUDED_WEEK)
+    path.write_text(text + (EXCLUDED_WEEK if record_count > 100 * ROWS_PER_DAY else ""))
 
 
 def list_coordinator_options(options: argparse.Namespace, run_name: str) -> list[object]:
@@ -115,7 +117,7 @@ def run_week(options: argparse.Namespace) -> dict[str, Any]:
         "--output",
         job_path,
     )
-    edit_job(job_path, round(SAMPLES_PER_RECORD * prepared["record_count"]), options.set)
+    edit_job(job_path, prepared["record_count"], options.set)
     return run_stage(
         options.directory,
         "train",
