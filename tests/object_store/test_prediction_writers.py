@@ -1,8 +1,11 @@
 """Parquet readers see one complete output of `predict --scheduler`, or refuse the directory."""
 
 import itertools
+import random
+import time
 from concurrent.futures import ThreadPoolExecutor
-from threading import Event
+from contextlib import suppress
+from threading import Barrier, BrokenBarrierError, Event
 
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -216,6 +219,46 @@ def test_marker_stays_after_a_refused_copy_whose_first_attempt_may_still_end(
     with pytest.raises(ExactringError, match="QuotaExceeded"):
         write_scores(output, 1)
     assert read_keys(server, output) is None
+
+
+def test_marker_is_removed_after_a_refused_copy_whose_first_attempt_was_throttled(
+    server, root, write_scores
+):
+    expected = write_scores(output := root / "scores.parquet", 0)
+    faults = itertools.chain([(503, "SlowDown")], itertools.repeat((403, "QuotaExceeded")))
+    server.inject_fault = lambda x: next(faults) if x.kind == "PUT" and "/part-" in x.key else None
+    with pytest.raises(ExactringError, match="QuotaExceeded"):
+        write_scores(output, 1)
+    assert read_keys(server, output) == expected
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_one_of_two_simultaneous_commits_succeeds(server, root, write_scores, monkeypatch, seed):
+    """Both have checked their sources before either discards an object."""
+    write_scores(output := root / "scores.parquet", 0)
+    start, check, generator = Barrier(2), Barrier(2), random.Random(seed)
+    replace_objects, has_sources = (
+        prediction_objects._replace_objects,
+        prediction_objects._has_sources,
+    )
+
+    def replace_together(*arguments):
+        start.wait(120)
+        replace_objects(*arguments)
+
+    def check_together(sources):
+        result = has_sources(sources)
+        with suppress(BrokenBarrierError):
+            check.wait(2)
+        return result
+
+    monkeypatch.setattr(prediction_objects, "_replace_objects", replace_together)
+    monkeypatch.setattr(prediction_objects, "_has_sources", check_together)
+    server.inject_fault = lambda _: time.sleep(generator.random() * 0.02 * (seed % 3))
+    with ThreadPoolExecutor() as executor:
+        futures = [executor.submit(write_scores, output, number) for number in (1, 2)]
+    assert all(isinstance(item.exception(), InputError | None) for item in futures)
+    assert read_keys(server, output) in [x.result() for x in futures if x.exception() is None]
 
 
 def test_parts_that_appear_during_the_upload_of_one_file_are_replaced(

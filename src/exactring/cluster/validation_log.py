@@ -144,6 +144,20 @@ def add_logged_results(
     )
 
 
+def redact_failures(event_log: bytes) -> bytes:
+    """Return event_log without the reasons of failed validations, which may quote input rows."""
+    fields = {"event": VALIDATION_FAILED_EVENT, "reason": "see the coordinator's event log"}
+    failures = {*_find_event_lines(event_log, VALIDATION_FAILED_EVENT)}
+
+    def redact_line(line: bytes) -> bytes:
+        if line.rstrip(b"\n") not in failures:
+            return line
+        events = _decode_events(line, VALIDATION_FAILED_EVENT)  # none if the line is torn
+        return b"".join(msgspec.json.encode({"time": x.time} | fields) + b"\n" for x in events)
+
+    return b"".join(map(redact_line, event_log.splitlines(True))) if failures else event_log
+
+
 def _has_later_term(event_log: bytes, time: float) -> bool:
     """Return whether a leader without --validate may have continued the run after time."""
     starts = _decode_events(event_log, VALIDATION_STARTED_EVENT)

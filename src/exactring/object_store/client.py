@@ -19,6 +19,7 @@ from urllib.parse import urlsplit
 from exactring.errors import ExactringError, InputError
 
 MAX_ATTEMPT_COUNT = 6  # with the client's backoff, a request outlasts seconds of throttling
+PENDING_ATTEMPT_KEY = "HasPendingAttempt"
 _MAX_IDLE_CONNECTION_COUNT = 32
 _CREDENTIAL_RELOAD_INTERVAL_S = 30.0
 _AMAZON_DOMAINS = ".amazonaws.com", ".amazonaws.com.cn", ".api.aws"
@@ -166,6 +167,14 @@ def _translate_response(url: str, error: Any) -> Exception:
     return (AccessDeniedError if code in ("AccessDenied", "403") else RequestRefusedError)(message)
 
 
+def _record_pending_attempt(request_dict: dict[str, Any], response: Any, **_: Any) -> None:
+    """Note in the response whether an earlier attempt, which was not throttled, may still end."""
+    context, parsed = request_dict["context"], response[1] if response else {}
+    parsed[PENDING_ATTEMPT_KEY] = context.get(PENDING_ATTEMPT_KEY, False)
+    if parsed.get("Error", {}).get("Code") != "SlowDown":
+        context[PENDING_ATTEMPT_KEY] = True
+
+
 def _reject_cut_response(operation_model: Any, response_dict: dict[str, Any], **_: Any) -> None:
     """Make a 200 response without its XML result a server error, which boto3 retries.
 
@@ -245,6 +254,7 @@ def _create_client(limits: RequestLimits) -> Any:
     session.events.register("before-parse.s3", _reject_cut_response)
     session.events.register("before-parse.s3", _reject_gateway_page)
     session.events.register("before-parse.s3", _reject_gateway_redirect)
+    session.events.register("needs-retry.s3.CopyObject", _record_pending_attempt)
     choose_delay_s = functools.partial(_choose_retry_delay_s, limits.attempt_count)
     session.events.register_last("needs-retry.s3", choose_delay_s)
     config = Config(

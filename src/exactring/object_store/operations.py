@@ -12,6 +12,7 @@ from typing import Any, NamedTuple
 
 from exactring.object_store.client import (
     MAX_ATTEMPT_COUNT,
+    PENDING_ATTEMPT_KEY,
     READ_LIMITS,
     WRITE_LIMITS,
     AmbiguousNotFoundError,
@@ -279,7 +280,7 @@ def write_object(
 def copy_object(source: ObjectVersion, target: ObjectName) -> bool:
     """Copy inside the store, in parts if one request may not.
 
-    Return whether that took one request, so that no earlier attempt can still be under way.
+    Return whether no earlier attempt can still be under way.
     """
     from boto3.s3.transfer import TransferConfig
 
@@ -287,7 +288,7 @@ def copy_object(source: ObjectVersion, target: ObjectName) -> bool:
         origin = {"Bucket": source.name.bucket, "Key": source.name.key}
         if source.st_size <= MAX_COPY_BYTES:
             response = client.copy_object(Bucket=target.bucket, Key=target.key, CopySource=origin)
-            return _is_first_attempt(response)
+            return _is_only_attempt(response)
         config = TransferConfig(
             multipart_threshold=MAX_COPY_BYTES,
             multipart_chunksize=MAX_COPY_BYTES // 8,
@@ -300,11 +301,13 @@ def copy_object(source: ObjectVersion, target: ObjectName) -> bool:
 def is_first_attempt_refused(error: Exception) -> bool:
     """Return whether the request that raised error has certainly had no effect."""
     response = getattr(error.__cause__, "response", {})
-    return isinstance(error, RequestRefusedError) and _is_first_attempt(response)
+    return isinstance(error, RequestRefusedError) and _is_only_attempt(response)
 
 
-def _is_first_attempt(response: dict[str, Any]) -> bool:
-    return bool(response.get("ResponseMetadata", {}).get("RetryAttempts") == 0)
+def _is_only_attempt(response: dict[str, Any]) -> bool:
+    """The throttled attempts of a copy do not count."""
+    is_retry = response.get("ResponseMetadata", {}).get("RetryAttempts") != 0
+    return not response.get(PENDING_ATTEMPT_KEY, is_retry)
 
 
 def delete_object(name: ObjectName, conditions: dict[str, str] | None = None) -> None:

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from exactring.cluster.client import UnreachableError
 from exactring.cluster.run_reader import DirectoryReader, find_client, is_url, open_run
 from exactring.cluster.status import Status
-from exactring.cluster.validation_log import add_logged_results
+from exactring.cluster.validation_log import add_logged_results, redact_failures
 from exactring.compat.directories.best_checkpoint import add_best_checkpoint, read_best_record
 from exactring.datasets.bitmaps import Bitmaps, open_bitmaps
 from exactring.datasets.package import Package
@@ -120,7 +120,8 @@ class ClusterSource:
         return self._reader.read_status()
 
     def read_events(self) -> bytes:
-        return self._reader.read_events()
+        """They are for a bundle or a report, which others than the lender read."""
+        return redact_failures(self._reader.read_events())
 
     def read_lineage(self, job: Job) -> bytes:
         return self.files.read_lineage()
@@ -188,7 +189,7 @@ class ClusterSource:
         status = Status(
             state="stopped", saved_step=history.record.step, total_steps=history.job.steps
         )
-        events = self.read_events()
+        events = self._reader.read_events()
         return add_logged_results(status, events, history.record.archives, lambda: history.entries)
 
     def wait_for_results(self) -> Status | None:

@@ -1,11 +1,12 @@
 """Replacing the output of `predict` in an object store, which has no rename.
 
-A commit has a random writer ID, which is in the name of its marker and of its parts. So a delayed
+A commit has its own writer ID, which is in the name of its marker and of its parts. So a delayed
 deletion removes nothing of a later commit. The marker is no Parquet file, and readers refuse the
 directory while it has one (journal/bugs/10.15-second-predict-destroys-output.md).
 """
 
 import hashlib
+import re
 import secrets
 from collections.abc import Iterable, Mapping, Sequence
 from contextlib import suppress
@@ -26,6 +27,7 @@ from exactring.object_store.temporary_objects import (
 from exactring.system.background import ThreadExecutor
 
 INCOMPLETE_NAME = "incomplete.parquet"  # the end of a marker's name
+_MARKER_NAME = re.compile(rf"(0[0-9a-f]{{15}})-{re.escape(INCOMPLETE_NAME)}")
 _MARKER_CONTENT = b"`exactring predict` has not finished; run it again\n"
 _PLACEHOLDER_NAME = f"part-00000-{'0' * 16}.parquet"
 _REQUEST_THREAD_COUNT = 32
@@ -60,18 +62,26 @@ def commit_objects(
 def _replace_objects(sources: Sequence[S3Path], output: S3Path) -> None:
     """Nothing is deleted before all copies exist.
 
-    The deletion of the other commands' sources makes their remaining copies fail. So a command
-    whose marker or parts this one has listed cannot have listed those of this one.
+    Of two commits, the one with the higher writer ID deletes the other's sources, which makes its
+    remaining copies fail. So a command that has listed this one's parts deletes none of them.
     """
-    writer, directory = secrets.token_hex(8), sources[0].parent
+    directory, earlier_writers = sources[0].parent, _list_writers(_list_objects(output))
+    number = 1 + max((int(item[:4], 16) for item in earlier_writers), default=0)
+    writer = f"{number:04x}{secrets.token_hex(6)}"
     targets = [output / build_part_name(i, len(sources), writer) for i in range(len(sources))]
-    (marker := output / f"{writer}-{INCOMPLETE_NAME}").write_bytes(_MARKER_CONTENT)
+    (marker := output / f"{writer}-{INCOMPLETE_NAME}").write_bytes(
+        _MARKER_CONTENT + directory.name.encode()
+    )
     uncertain_targets = set[S3Path]()
     try:
         markers = {*_split_markers(_list_objects(output))[0]} - {marker}
-        if not _has_sources(sources):  # or two commands would make each other fail
+        is_overtaken = max(_list_writers(markers), default="") > writer
+        if is_overtaken:
+            discard_directories(directory)
+        if is_overtaken or not _has_sources(sources):
             raise build_conflict_error(output)
-        discard_directories(directory.parent, directory)
+        for name in {*map(_read_directory_name, markers)} - {"", directory.name}:
+            discard_directories(directory.parent / name)
         replaced = {*_split_markers(_list_objects(output))[1]}
         _copy_objects(sources, targets, uncertain_targets)
         listed = _check_targets(sources, targets, output)
@@ -86,6 +96,7 @@ def _replace_objects(sources: Sequence[S3Path], output: S3Path) -> None:
         if has_sources:
             raise
         raise build_conflict_error(output) from None
+    discard_directories(directory.parent, directory)
     writers = {path.name.partition("-")[0] for path in markers}
     replaced |= {path for path in listed if path.stem.rpartition("-")[2] in writers}
     _delete_objects(replaced)
@@ -137,6 +148,20 @@ def _split_markers(paths: Sequence[S3Path]) -> tuple[list[S3Path], list[S3Path]]
     """Return the markers and the parts."""
     markers = [path for path in paths if path.name.endswith(INCOMPLETE_NAME)]
     return markers, [path for path in paths if path not in markers]
+
+
+def _list_writers(paths: Iterable[S3Path]) -> list[str]:
+    """Return the IDs of the markers among paths. Each begins with a sequence number."""
+    return [match[1] for path in paths if (match := _MARKER_NAME.fullmatch(path.name))]
+
+
+def _read_directory_name(marker: S3Path) -> str:
+    """Return where the marker's command has its sources, or "" if that command has ended."""
+    try:
+        name = marker.read_bytes().removeprefix(_MARKER_CONTENT)
+    except (FileNotFoundError, PreconditionError):
+        return ""
+    return name.decode() if name.isalnum() else ""
 
 
 def _has_sources(sources: Sequence[S3Path]) -> bool:

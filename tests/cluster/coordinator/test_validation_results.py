@@ -137,6 +137,17 @@ def test_a_full_disk_keeps_no_result_from_the_bundle_and_the_backup(
     assert results == STEP_COUNT // 20
 
 
+def test_a_bundle_has_no_row_that_a_validation_error_quotes(ended, tmp_path):
+    event = {"time": 1.0, "event": "validation_failed", "reason": "line 9 has 'SECRET'"}
+    line = json.dumps(event, separators=(",", ":"))
+    with (ended.run / "coordinator/events.jsonl").open("a") as file:
+        file.write(f"{line}\n{line[:-2]}\n")
+    api.export(ended.run, bundle := tmp_path / "new")
+    events = (bundle / "events.jsonl").read_text()
+    assert "validation_failed" in events and "SECRET" not in events
+    assert run_json_command("status", bundle)["best_step"] == ended.best_step
+
+
 def test_an_unreadable_event_log_prevents_no_export(ended, tmp_path, monkeypatch):
     use_prelude(monkeypatch, build_read_fault(ended.run / "coordinator/events.jsonl"))
     assert "event log" in run_json_command("status", ended.run)["validation_error"]
