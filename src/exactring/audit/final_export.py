@@ -48,6 +48,7 @@ from exactring.saved_state.bundle import EVENTS_NAME, MAX_EVENT_LOG_BYTES, SUMMA
 from exactring.saved_state.outputs import check_bundle_directory, find_written_bundle
 from exactring.saved_state.signatures import compute_signer, decode_signing_key
 from exactring.storage.backups.store import BackupStore
+from exactring.storage.directories.history_reader import HistoryReader
 from exactring.storage.ledger.entry import encode_entries
 from exactring.system.files import create_directory, find_file
 from exactring.system.path_probe import call_with_probes, resolve_path
@@ -86,7 +87,7 @@ def check_output(
         return dataclasses.replace(output, deferred_check=check_directory), None
     if bundle is None:
         return output, None
-    check_content = partial(_check_final_bundle, bundle, settings.run, output, validates)
+    check_content = partial(_check_final_bundle, bundle, settings, output, validates)
     final = call_with_probes([directory], check_content)
     result_lines = call_with_probes([directory], partial(_describe_backup, bundle)).result_lines
     return dataclasses.replace(output, is_written=True, result_lines=tuple(result_lines)), final
@@ -108,7 +109,7 @@ def confirm_outputs(settings: CoordinatorSettings, status: Status) -> FinalBundl
         versions = output.verified_versions
         if not versions or versions != call_on_output(partial(read_bundle_versions, directory)):
             call_on_output(
-                partial(_check_final_bundle, bundle, run, output, bool(run.validation_inputs))
+                partial(_check_final_bundle, bundle, settings, output, bool(run.validation_inputs))
             )
     except (
         InputError,
@@ -164,11 +165,23 @@ def _describe_backup(bundle: Bundle) -> ExpectedBackup:
     )
 
 
+def _find_final_job_hash(settings: CoordinatorSettings) -> str:
+    """A run that was resumed from a bundle or backup continues with its own later edits."""
+    run, job_hash = settings.run, hash_job(settings.run.job)
+    if run.expected_ledger:
+        with suppress(OSError):  # then only the bundle of the unedited job is accepted
+            record = HistoryReader(settings.run_directory).read_published_record()
+            if record and record.is_resumed and job_hash in record.job_hashes:
+                return record.job_hashes[-1]
+    return job_hash
+
+
 def _check_final_bundle(
-    bundle: Bundle, run: RunSettings, output: BundleOutput, validates: bool
+    bundle: Bundle, settings: CoordinatorSettings, output: BundleOutput, validates: bool
 ) -> FinalBundle:
+    run = settings.run
     expected = ExpectedBundle(
-        job_hash=hash_job(run.job),
+        job_hash=_find_final_job_hash(settings),
         step=run.job.steps,
         signer=compute_signer(decode_signing_key(output.signing_key)),
         package_hash=hash_package(run.package) if run.package else None,
