@@ -43,7 +43,5 @@ The price is that space which another program takes is noticed up to eight measu
 ## The limit
 
 The two published saves stay until the next one is published, and nothing is overwritten, so a disk has three saves at its peak. A checkpoint that outlives any R machines needs R + 1 copies of every chunk,
-which is 1 + 1/R saves on the mean disk. It must be retained for as long as copies take, which can be many saves. So below 4 + 1/R, keeping two published saves excludes a spare save.
-Below 5 + 2/R, the old one must go before the new one is complete, which leaves a gap. No saved step is lost in either case; it is recomputed. While the job has no room, `reason` in the status names the disks.
-
-The expected failure in `test_tight_disks.py` had 4 saves with R = 2, which is below the limit. Tests of 4.99 saves and of the status replace it.
+which is 1 + 1/R saves on the mean disk. It must be retained for as long as copies take, which can be many saves. So below 4 + 1/R, no spare save can be retained beside two published saves.
+Below 5 + 2/R, the old one must go before the new one is complete, which leaves a gap. That holds only while saves come faster than copies: [rolling spare saves](bugs/KB44-recomputation-on-small-disks.md) slow them down instead.

@@ -97,7 +97,8 @@ class Ring:
                 worker.report_stall()
 
     def _is_save_due(self):
-        if self._plan.save_interval_s is None:
+        is_early = any(worker.is_save_early() for worker in self._workers)
+        if self._plan.save_interval_s is None and not is_early:
             return self._world.clock.random.random() < 0.5
         return any(worker.is_save_overdue() for worker in self._workers)
 

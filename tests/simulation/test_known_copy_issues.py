@@ -1,35 +1,42 @@
-"""Open limits of spare saves, lost replicas and planned leaves. Each test has the ideal result."""
+"""Open limits of spare saves and planned leaves. Each test has the ideal result."""
+
+from dataclasses import replace
 
 import pytest
 
-from exactring.job.layout import STATE_BYTES_PER_VALUE, Layout
-from tests.simulation.scaling import (
-    run_until_event,
-)
 from tests.simulation.world import run_for
 from tests.support.simulation.correlated_faults import (
     create_world,
     destroy_machines,
-    get_start_step,
-    list_holders,
     run_until_step,
 )
+from tests.support.simulation.disk_capacity import (
+    MAX_EXPOSURE_S,
+    DiskCapacity,
+    measure_longest_exposure_s,
+)
 from tests.support.simulation.handover import list_exit_codes, terminate_machines
+from tests.support.simulation.large_clusters import restart_coordinator
 
 
 def expect_failure(reason):
     return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
 
 
-@expect_failure("two published saves, the next and a spare one need room for 2.5 more saves")
-def test_loss_of_all_holders_recomputes_one_interval_with_room_for_two_saves():
-    world = create_world(7, replicas=2)
-    state_bytes = STATE_BYTES_PER_VALUE * Layout(world.run.job).parameter_count
-    world.free_byte_counts = dict.fromkeys(world.disks, 2 * 2 * state_bytes // len(world.disks))
-    run_until_step(world, 250)
-    destroy_machines(world, list_holders(world))
-    run_until_event(world, "training_resumed")
-    assert get_start_step(world) > 100
+@pytest.mark.parametrize(
+    ("save_count", "save_interval_s"), [(1.4, None), (2, 0.05)], ids=["no room", "frequent saves"]
+)
+@expect_failure("the copies of two saves do not fit, or the saves come faster than their copies")
+@pytest.mark.usefixtures("many_chunks")
+def test_loss_of_all_holders_recomputes_one_interval_on_a_small_disk(save_count, save_interval_s):
+    world = create_world(4, 600, archive_interval=600)
+    world.run = replace(
+        world.run, options=replace(world.run.options, save_interval_s=save_interval_s)
+    )
+    restart_coordinator(world)
+    world.copy_delays_s = dict.fromkeys(world.disks, 2 * world.timeout_s)
+    DiskCapacity(world, save_count)
+    assert measure_longest_exposure_s(world, 450) <= MAX_EXPOSURE_S
 
 
 @expect_failure("an idle job keeps three voters")

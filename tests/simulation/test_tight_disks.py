@@ -20,11 +20,9 @@ from tests.support.simulation.correlated_faults import (
     list_holders,
     run_until_step,
 )
-from tests.support.simulation.disk_capacity import DiskCapacity, measure_exposures_s
+from tests.support.simulation.disk_capacity import MAX_EXPOSURE_S, DiskCapacity, measure_exposures_s
 from tests.support.simulation.gray_failures import get_status
 from tests.support.simulation.large_clusters import restart_coordinator
-
-MAX_EXPOSURE_S = 12.0  # 12 failure timeouts are a minute by default
 
 
 def set_free_space(world, save_count):
@@ -143,7 +141,7 @@ def test_loss_of_all_holders_with_low_free_space_recomputes_one_interval():
 @pytest.mark.usefixtures("many_chunks")
 def test_status_names_the_disks_once_an_archive_takes_the_room_of_the_spare_save(machine_count):
     world = create_world(machine_count, 600, archive_interval=250)
-    DiskCapacity(world, 2.99)
+    DiskCapacity(world, 2.6)
     run_until_step(world, 240)
     assert world.published.record.spare_saves and get_status(world).reason is None
     run_until_step(world, 400)
@@ -157,7 +155,7 @@ def test_status_names_the_disks_once_an_archive_takes_the_room_of_the_spare_save
 @pytest.mark.usefixtures("many_chunks")
 def test_spare_saves_make_room_for_the_archives():
     world = create_world(4, 280, archive_interval=50)
-    DiskCapacity(world, 7)
+    DiskCapacity(world, 6.5)
     run_until_step(world, 130)
     assert world.published.record.spare_saves
     run_until_step(world, 280)

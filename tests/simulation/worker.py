@@ -8,6 +8,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from exactring.cluster import protocol
+from exactring.cluster.control.commit.saves import SAVE_INTERVAL_PER_WORKER_S
 from exactring.cluster.control.health.heartbeats import HEARTBEAT_INTERVAL
 from exactring.cluster.machine.events import LeaderHeard, LeaderMissed, ProcessExit, ProcessId, Role
 from exactring.cluster.worker.leader.reporter import Reporter
@@ -45,7 +46,7 @@ class Worker(SupervisedProcess):
     def __init__(self, world, machine, index, worker_count, supervisor=None):
         super().__init__(world, machine, ProcessId(Role.WORKER, index), supervisor)
         self._index, self._worker_count, self.port = index, worker_count, world.create_port(self)
-        self._contact = None
+        self._contact, self._min_save_interval_s = None, 0.0
         self._connection, self._heard_at_s, self._disk_free_at_s = None, 0.0, 0.0
         self._interval_s = HEARTBEAT_INTERVAL * world.timeout_s
         self.connects_after_s = 0.0  # until then, an attempt to connect is timing out
@@ -128,13 +129,22 @@ class Worker(SupervisedProcess):
         step = self._saved.step if self._saved else self.plan.step
         return protocol.RunningGeneration(self.start.generation, step, plan, self.first_entry_step)
 
+    def is_save_early(self):
+        """The interval that only protects the leader is ignored, so that many saves occur."""
+        interval_s = self._min_save_interval_s
+        if interval_s <= SAVE_INTERVAL_PER_WORKER_S * len(self._world.ports):
+            return False
+        return self.clock.now_s < self._saved_at_s + min(interval_s, protocol.MAX_SAVE_INTERVAL_S)
+
     def is_save_overdue(self):
         """Like the Saver, it has no timer of an earlier process, and is overdue after a notice."""
         after_step = self._requested_after_step
         if after_step is not None and (self._saved is None or self._saved.step <= after_step):
             return True
         is_before_notice = self.is_leaving and self._saved_at_s < self._noticed_at_s
-        return is_before_notice or self.clock.now_s >= self._saved_at_s + self.plan.save_interval_s
+        interval_s = self.plan.save_interval_s
+        interval_s = protocol.MAX_SAVE_INTERVAL_S if interval_s is None else interval_s
+        return is_before_notice or self.clock.now_s >= self._saved_at_s + interval_s
 
     def receive(self, connection, message):
         if connection is not self._connection:
@@ -197,6 +207,7 @@ class Worker(SupervisedProcess):
             case protocol.Published(number, step) if self.start and self.start.generation == number:
                 self.is_saving, self.first_entry_step = False, step
                 self._has_published, self._published_at_s = True, self._saved_at_s
+                self._min_save_interval_s = message.min_save_interval_s
                 self.disk.delete_checkpoints(message.retention)
             case protocol.CopyChunks(fetches, duration_s):
                 if delay_s := duration_s or self._world.copy_delays_s.get(self.host):

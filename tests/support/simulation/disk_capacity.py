@@ -1,7 +1,10 @@
 """Simulated disks of a fixed size, and the age of the checkpoint that has spare copies on them."""
 
 from exactring.job.layout import STATE_BYTES_PER_VALUE, Layout
+from tests.simulation.world import run_for
 from tests.support.simulation.correlated_faults import count_fewest_copies, run_until_step
+
+MAX_EXPOSURE_S = 12.0  # 12 failure timeouts are a minute by default
 
 
 class DiskCapacity:
@@ -49,3 +52,16 @@ def measure_exposures_s(world, first_step, last_step):
         if record.step >= first_step:
             ages_s.append(world.clock.now_s - saved_at_s.get(step, 0.0))
     return ages_s
+
+
+def measure_longest_exposure_s(world, last_step):
+    """Return the highest age of the newest checkpoint with spare copies, from the first one on."""
+    saved_at_s, ages_s, replica_count = {}, [], world.run.options.replicas
+    while (record := world.published.record).step < last_step:
+        saved_at_s.setdefault(record.step, world.clock.now_s)
+        steps = (item.step for item in record.checkpoints)
+        step = max((s for s in steps if count_fewest_copies(world, s) > replica_count), default=0)
+        if step or ages_s:
+            ages_s.append(world.clock.now_s - saved_at_s.get(step, 0.0))
+        run_for(world, 0.05)
+    return max(ages_s, default=world.clock.now_s)

@@ -83,6 +83,8 @@ class Publisher:
         self._memberships = head.memberships
         self._is_dirty = head.history is not None
         self.proposed_sequence = 0
+        self.rolling_spare_interval_s = 0.0  # between saves, while each is a spare save
+        self.retains_older_spare_saves = True  # besides those among the recent saves
         self.stopped_at_s = math.inf  # machines that connect later are replacements
         if head.history:
             context.retired_disk_ids.update(head.history.record.retired_disk_ids)
@@ -193,6 +195,9 @@ class Publisher:
             recent_saves=(*older, checkpoint, *newer),
             archives=tuple(archives[key] for key in sorted(archives) if key <= head.step),
         )
+        if not self.retains_older_spare_saves:
+            spare_saves = tuple(item for item in record.spare_saves if item in record.recent_saves)
+            record = replace(record, spare_saves=spare_saves)
         manifests = {key.manifest_hash: item for key, item in self._origin_archives.items() if item}
         manifests |= {**latest.manifests, checkpoint.manifest_hash: manifest}
         retained = manifests.keys() & {item.manifest_hash for item in record.checkpoints}

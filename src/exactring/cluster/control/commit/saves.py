@@ -174,6 +174,7 @@ class SaveCollector:
         self._submitted, first = None, save.reports[0]
         self.published_step, self.published_started_at_s = first.step, save.started_at_s
         interval_s = SAVE_INTERVAL_PER_WORKER_S * len(self._workers)
+        interval_s = max(interval_s, self._publisher.rolling_spare_interval_s)
         message = protocol.Published(
             self._number, first.step, published.record.retention, interval_s
         )

@@ -12,6 +12,8 @@ from exactring.cluster.control.roster import DiskUsage, Machine
 from exactring.storage.commit_record import CommitRecord
 
 PEAK_SAVE_COUNT = 4  # two published saves, the one being written, and the spare save
+ROLLING_PEAK_SAVE_COUNT = 3  # if each published save is a spare save, and no other is retained
+GAPLESS_PEAK_SAVE_COUNT = 5  # if a spare save is retained beside its successor
 RESERVED_SAVE_FRACTION = 0.25  # for the ledger, and for more than the mean of the spare copies
 
 
@@ -20,20 +22,25 @@ def compute_headrooms(
     record: CommitRecord,
     get_save_bytes: Callable[[Machine], float],
     has_backup: bool,
+    peak_count: int,
+    reuses_copies: bool,
 ) -> dict[Machine, float]:
-    """Return the bytes that each machine has left when its saves are at their peak.
+    """Return the bytes that each machine has left when its saves are at peak_count.
 
     A new archive or pinned save lowers the result two saves before it takes more space.
+    With reuses_copies, the result includes the space of the present spare copies.
     """
     permanent_steps = {item.step for item in (*record.archives, *record.pinned_saves)}
     sorted_steps = sorted(permanent_steps)
 
     def count_needed_bytes(usage: DiskUsage, save_bytes: float) -> float:
         sizes = usage.step_byte_counts
-        steps = sorted(step for step in sizes if step not in permanent_steps)[-PEAK_SAVE_COUNT:]
-        reused_bytes = sum(min(sizes[step], save_bytes) for step in steps)
+        steps = sorted(step for step in sizes if step not in permanent_steps)
+        reused_bytes = sum(min(sizes[step], save_bytes) for step in steps[-peak_count:])
+        if reuses_copies:
+            reused_bytes = sum(sizes[step] for step in steps)
         last_step = max(sizes, default=record.step)  # usage may be several saves old
-        save_count = PEAK_SAVE_COUNT + len(sorted_steps) - bisect_right(sorted_steps, last_step)
+        save_count = peak_count + len(sorted_steps) - bisect_right(sorted_steps, last_step)
         save_count += has_backup  # an upload keeps the files of a deleted save open
         return (save_count + RESERVED_SAVE_FRACTION) * save_bytes - reused_bytes
 

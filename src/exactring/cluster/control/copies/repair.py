@@ -107,9 +107,9 @@ class Repair:
         self._update_notice_period()
         has_saved = generation and generation.save_count
         step = generation.saves.published_step if generation and has_saved else record.step
-        is_older_obsolete = partial(self._is_older_spare_save_obsolete, published)
+        has_copies = partial(self._has_spare_copies, published)
         if publisher.is_caught_up and self._spares.choose_save(
-            publisher, machines, step, generation is None, is_older_obsolete
+            publisher, machines, step, generation is None, has_copies
         ):
             self._prompt_round_count = PROMPT_ROUND_COUNT
             return
@@ -125,7 +125,11 @@ class Repair:
         if generation and any(generation.saves.is_write_awaited(c.step) for c in checkpoints):
             return
         self._start_round(published, checkpoints)
-        if publisher.is_caught_up and is_older_obsolete():
+        if (
+            publisher.is_caught_up
+            and len(record.spare_saves) > 1
+            and has_copies(record.spare_saves[1])
+        ):
             publisher.update_record(spare_saves=record.spare_saves[1:])
 
     def _update_notice_period(self) -> None:
@@ -367,12 +371,10 @@ class Repair:
             context.stable_full_at_s |= dict.fromkeys(receivers, context.now_s)
         return copies
 
-    def _is_older_spare_save_obsolete(self, published: History) -> bool:
-        """Return whether the newer one has all copies for which the disks have room."""
-        machines = self._list_staying(self._machines)
-        if len(published.record.spare_saves) < 2 or not machines:
+    def _has_spare_copies(self, published: History, checkpoint: CheckpointId) -> bool:
+        """Return whether a spare save has all copies for which the disks have room."""
+        if not (machines := self._list_staying(self._machines)):
             return False
-        checkpoint = published.record.spare_saves[-1]
         manifest = published.manifests.get(checkpoint.manifest_hash, b"")
         on_disk = list_disk_chunks(machines, checkpoint, manifest)
         copy_count = count_fewest_copies(on_disk.values(), self._context.layout.chunk_count)

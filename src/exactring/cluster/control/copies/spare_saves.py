@@ -2,6 +2,7 @@
 
 All checkpoints of a chunk are on the same few disks. So one recent save is retained until a newer
 one has its spare copies, which bounds the recomputation after the loss of those disks.
+Without room for that, each save is a *rolling* spare save, and the saves are further apart.
 """
 
 import math
@@ -13,7 +14,12 @@ from typing import NamedTuple
 from exactring.cluster.control.commit.publisher import Publisher
 from exactring.cluster.control.commit.voters import list_stable_machines
 from exactring.cluster.control.context import Context
-from exactring.cluster.control.copies.headroom import compute_headrooms
+from exactring.cluster.control.copies.headroom import (
+    GAPLESS_PEAK_SAVE_COUNT,
+    PEAK_SAVE_COUNT,
+    ROLLING_PEAK_SAVE_COUNT,
+    compute_headrooms,
+)
 from exactring.cluster.control.roster import Machine, Worker
 from exactring.cluster.settings import RunOptions
 from exactring.job.layout import STATE_BYTES_PER_VALUE, Layout
@@ -43,6 +49,9 @@ MAX_RESERVED_ARCHIVE_COUNT = 2000
 SUCCESSOR_COPY_COUNT = 2  # it needs one, but a machine may get more than the mean
 # Below room for this many, the spare saves are released. That takes effect after one more save.
 MIN_FREE_SAVE_COUNT = 2
+ROLLING_INTERVAL_IN_TIMEOUTS = 6  # between rolling spare saves; the workers limit it to 30 s
+MAX_INCOMPLETE_COUNT = 1  # in a row; with more, the saves come faster than their copies
+ROLLING_RETRY_DELAY = 24  # failure timeouts, after that
 
 
 class SpareCopies(NamedTuple):
@@ -77,7 +86,14 @@ class SpareSaves:
         self._copy_duration_s = 0.0  # for which the last choice has lacked copies
         self._margin_s = 0.0  # once copies have been large enough to be paced
         self._has_released_saves = False  # since the last save
+        self._peak_count = PEAK_SAVE_COUNT  # any other leaves room for the copies of two saves
         self._held_byte_counts: Counter[str] = Counter()  # of one save, by machine name
+        self._may_roll_at_s = -math.inf
+        self._incomplete_count = 0  # of the last rolling spare saves, when they were replaced
+
+    @property
+    def _is_rolling(self) -> bool:
+        return self._peak_count == ROLLING_PEAK_SAVE_COUNT
 
     def record_holders(self, workers: Sequence[Worker], held_chunks: list[list[int]]) -> None:
         """With unequal zones or few chunks, a machine holds much more than the mean."""
@@ -94,6 +110,8 @@ class SpareSaves:
 
         Pacing never makes the previous one older than a full interval and its copies would.
         """
+        if self._is_rolling:
+            return 0.0
         self._margin_s = PACING_MARGIN_SHARE * self._max_interval_s
         max_age_s = (1 + COPY_DURATION_SHARE) * self._max_interval_s - self._margin_s
         due_at_s = min(
@@ -105,13 +123,71 @@ class SpareSaves:
     def compute_headrooms(
         self, machines: list[Machine], record: CommitRecord
     ) -> dict[Machine, float]:
-        """Return each machine's room for a single spare save's copies; none if any has none."""
-        if len(record.spare_saves) > 1 or not self.count_copies(len(machines)):
+        """Return each machine's room for the newest spare save's copies; none if any has none."""
+        if not self.count_copies(len(machines)):
             return {}
+        is_shared = self._peak_count != PEAK_SAVE_COUNT  # between two spare saves
+        if not is_shared and len(record.spare_saves) > 1:
+            return {}
+        headrooms = self._compute_peak_headrooms(machines, record, self._peak_count, is_shared)
+        if min(headrooms.values(), default=0) < 0:
+            return {}
+        if not is_shared:
+            return headrooms
+        step = record.spare_saves[-1].step if record.spare_saves else -1
+        for machine in machines:
+            sizes = (usage.step_byte_counts.get(step, 0) for usage in machine.disk_usages)
+            copy_bytes = max(sizes, default=0) - self.count_save_bytes(machine, len(machines))
+            headrooms[machine] = headrooms[machine] / 2 - max(0, copy_bytes)
+        return headrooms
+
+    def _compute_peak_headrooms(
+        self, machines: list[Machine], record: CommitRecord, peak_count: int, reuses_copies: bool
+    ) -> dict[Machine, float]:
         get_save_bytes = partial(self.count_save_bytes, machine_count=len(machines))
         has_backup = self._context.run.options.backup_path is not None
-        headrooms = compute_headrooms(machines, record, get_save_bytes, has_backup)
-        return headrooms if min(headrooms.values(), default=0) >= 0 else {}
+        return compute_headrooms(
+            machines, record, get_save_bytes, has_backup, peak_count, reuses_copies
+        )
+
+    def _update_peak_count(
+        self,
+        publisher: Publisher,
+        machines: list[Machine],
+        record: CommitRecord,
+        has_copies: Callable[[CheckpointId], bool],
+    ) -> None:
+        """Call it for each new save."""
+        context = self._context
+        is_incomplete = self._is_rolling and not all(map(has_copies, record.spare_saves))
+        self._incomplete_count = self._incomplete_count + 1 if is_incomplete else 0
+        if self._incomplete_count > MAX_INCOMPLETE_COUNT:
+            self._may_roll_at_s = context.now_s + ROLLING_RETRY_DELAY * context.timeout_s
+        may_enter = not self._is_rolling and len(record.spare_saves) == 1
+        self._peak_count = self._choose_peak_count(machines, record)
+        # The last ordinary spare save outlasts the copies of the first rolling one, if it fits.
+        publisher.retains_older_spare_saves = not self._is_rolling or (
+            may_enter and self._has_room_for_saves(machines, record, PEAK_SAVE_COUNT)
+        )
+        interval_s = ROLLING_INTERVAL_IN_TIMEOUTS * context.timeout_s
+        publisher.rolling_spare_interval_s = interval_s if self._is_rolling else 0.0
+
+    def _choose_peak_count(self, machines: list[Machine], record: CommitRecord) -> int:
+        if not self.count_copies(len(machines)):
+            return PEAK_SAVE_COUNT
+        if self._has_room_for_saves(machines, record, GAPLESS_PEAK_SAVE_COUNT):
+            return GAPLESS_PEAK_SAVE_COUNT
+        may_roll = self._context.now_s >= self._may_roll_at_s
+        if may_roll and self._has_room_for_saves(machines, record, ROLLING_PEAK_SAVE_COUNT):
+            return ROLLING_PEAK_SAVE_COUNT
+        return PEAK_SAVE_COUNT
+
+    def _has_room_for_saves(
+        self, machines: list[Machine], record: CommitRecord, save_count: int
+    ) -> bool:
+        """Return whether each disk has room for save_count saves, and for the copies of two."""
+        headrooms = self._compute_peak_headrooms(machines, record, save_count, True)
+        return min(headrooms.values()) >= 2 * self._state_byte_count / len(machines)
 
     def plan_save_copies(self, machines: list[Machine], record: CommitRecord) -> SpareCopies:
         """Return the copies that the newest spare save of record gets."""
@@ -155,12 +231,12 @@ class SpareSaves:
         machines: list[Machine],
         step: int,
         is_last: bool,
-        is_older_obsolete: Callable[[], bool],
+        has_copies: Callable[[CheckpointId], bool],
     ) -> bool:
         """Make the published save of step a spare save if one is due; return whether it was.
 
         is_last says that no save follows soon. It replaces the newer of two spare saves, unless
-        is_older_obsolete.
+        that one has_copies.
         """
         assert publisher.published is not None
         record, now_s = publisher.published.record, self._context.now_s
@@ -178,12 +254,22 @@ class SpareSaves:
             for machine in machines if self._has_released_saves else ():
                 machine.is_stale = True  # its free space has grown
             self._has_released_saves = False
+            was_rolling = self._is_rolling
+            self._save_interval_s = max(self._save_interval_s, publisher.rolling_spare_interval_s)
+            self._update_peak_count(publisher, machines, record, has_copies)
+            if self._is_rolling and was_rolling and step:  # the workers have got the interval
+                self._chosen_at_s, self._context.low_space_machines = now_s, ()
+                older = (item for item in record.spare_saves[:1] if item not in record.recent_saves)
+                publisher.update_record(spare_saves=(*older, newest))
+                return True
             if may_release and not (
                 self._may_retain_save(machines, MIN_FREE_SAVE_COUNT)
                 or self.compute_headrooms(machines, record)
             ):
                 self._release_saves(publisher)
                 return False
+        if self._is_rolling and not is_last:
+            return False
         next_save_at_s = max(now_s, self._newest_at_s + self._save_interval_s)
         interval_s = self._compute_interval_s(machines, record)
         if next_save_at_s < self._chosen_at_s + interval_s and not is_last:
@@ -194,7 +280,8 @@ class SpareSaves:
         if self._has_room_for_new_save(machines, record):
             self._previous_chosen_at_s = self._chosen_at_s
             self._chosen_at_s, self._context.low_space_machines = self._newest_at_s, ()
-            kept = record.spare_saves[1:] if is_older_obsolete() else record.spare_saves[:1]
+            is_older_obsolete = len(record.spare_saves) > 1 and has_copies(record.spare_saves[-1])
+            kept = record.spare_saves[1:] if is_older_obsolete else record.spare_saves[:1]
             publisher.update_record(spare_saves=(*kept, newest))
             return True
         if may_release:  # a later save may fit instead
@@ -204,7 +291,10 @@ class SpareSaves:
         return False
 
     def _has_room_for_new_save(self, machines: list[Machine], record: CommitRecord) -> bool:
-        if self._plan_copies_with_reserve(machines).copy_count:
+        if (
+            self._peak_count != PEAK_SAVE_COUNT
+            or self._plan_copies_with_reserve(machines).copy_count
+        ):
             return True
         headrooms = {} if record.spare_saves else self.compute_headrooms(machines, record)
         return min(headrooms.values(), default=0) >= self._state_byte_count / len(machines)
