@@ -16,6 +16,7 @@ The successor also had to leave three saves free, although one suffices.
 | Otherwise | The earlier rules |
 
 Share of the time in which the newest checkpoint with spare copies was over a minute old, in the simulator (4 machines, R = 3, one seed): 0 from 4.0 saves on, and 74% at 3.8. With 7 machines and R = 2, it was 0 from 4.6 on.
+Four real workers on tmpfs disks of 4.3, 5.2 and 6.3 saves ran for 100 s each with T = 2 s. That age was at most 6.1T, 6.1T and 8.9T, where a minute is 12T, and the fullest sample was 3.8, 3.8 and 4.7 saves.
 
 **Tests.** `tests/simulation/test_rolling_spare_saves.py`.
 

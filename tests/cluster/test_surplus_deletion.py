@@ -1,6 +1,7 @@
 """A machine deletes a surplus copy only while enough machines that stay have intact ones."""
 
 import contextlib
+import errno
 import itertools
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -11,6 +12,7 @@ from exactring.cluster.replica import Replica
 from exactring.cluster.settings import WorkerSettings
 from exactring.cluster.worker.resources import Resources
 from exactring.cluster.worker.state.surplus_deletion import delete_surplus
+from exactring.storage.checkpoints.store import CheckpointStore
 from tests.support.cluster.handover_copies import TIMEOUT_S, create_directories
 
 __all__ = ["create_directories"]
@@ -68,4 +70,17 @@ def test_handover_waits_for_a_deletion_that_is_decided(create_directories, monke
     with ThreadPoolExecutor(1) as executor:
         delete_copies(deleter, [leaver, other])
         handovers[0].result()
+    assert deleter.has_chunk(1, 0)
+
+
+def test_failed_listing_keeps_the_copies_and_the_worker(create_directories, monkeypatch):
+    deleter, *others = directories = create_directories([None] * 3)
+    for directory in directories:
+        directory.write_chunk(1, 0)
+
+    def fail_listing(_store, _step):
+        raise OSError(errno.EIO, "injected")
+
+    monkeypatch.setattr(CheckpointStore, "list_chunk_files", fail_listing)
+    delete_copies(deleter, others)
     assert deleter.has_chunk(1, 0)

@@ -25,7 +25,11 @@ def delete_surplus(resources: Resources, request: protocol.DeleteSurplus) -> Non
     for copy in request.copies:
         addresses_by_step[copy.step][copy.chunk_index] = copy.addresses
     for step, addresses in addresses_by_step.items():
-        for path, locations in store.list_chunk_files(step).items():
+        try:
+            files = store.list_chunk_files(step)
+        except OSError:  # the leader asks again
+            continue
+        for path, locations in files.items():
             with contextlib.suppress(OSError):  # the file stays
                 if shutil.disk_usage(path).free >= request.free_byte_count:
                     return
