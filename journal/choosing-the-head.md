@@ -58,7 +58,7 @@ A block-device snapshot keeps the marker's change time. Waiting for B in the sec
 
 Only a fact outside both could tell them apart. `--backup` is one. An option such as `--new-run` would be another, but a scheduler repeats the same command for a start and a restart.
 
-`test_step_does_not_move_back_without_any_evidence` keeps the second histories as expected failures.
+`test_step_does_not_move_back_without_any_evidence` keeps the second histories as expected failures. [other-stores.md](other-stores.md#what-remains) has all such pairs, and the evidence that narrowed them.
 
 ## Retired voters that return
 

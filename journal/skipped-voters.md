@@ -61,19 +61,7 @@ The simulator's random histories found that `--retire-after` restarted in every 
 
 A withheld run writes no backup, so a second loss of all machines recomputes from the last one before it. We did not time these waits; each lasts as long as its outage.
 
-## What remains
+## What was wrong with it
 
-Each pair gives the leader the same bytes, and its first history requires an answer. None has `--backup`, which tells the first four apart.
-
-| Case | Legal history | The other |
-|---|---|---|
-| A snapshot of the store, and retired voters | Two of eight voters and the coordinator crash at step 20. Six return to the intact store, and are a read quorum. | The store is snapshotted at step 20. Those six go down and are retired, and others reach step 60. The snapshot is restored, and the six return first. |
-| An empty store, and retired voters | Eight voters and the coordinator go down at step 20, and its disk is lost. The eight return. | The eight go down at step 20 and are retired, others reach step 60, the store is lost, and the eight return first. |
-| A snapshot of the store and of a disk; a new run | See [choosing-the-head.md](choosing-the-head.md#two-cases-that-no-rule-can-decide) | |
-| An operator's `retire` | The coordinator and its voters crash at step 20. It restarts in its directory, and the operator retires them. | In between, a coordinator with another directory has led them to step 60. |
-| The last step | All machines are lost at step 20, and the unattended job must finish. | They had gone on to step 60 under another coordinator, which answers 60 after the first has finished. |
-
-A coordinator that leads without the run's `--backup`, or under SQLite while etcd is down, leaves no trace there either. It could see that in the voters' record and wait, but then the loss of a backup's store, or of etcd, would end the run.
-
-Withholding would make even these safe, by never answering. In the first two, that is every restart without a store or without one voter, so no job would show a step again. In the operator's case it is every `retire` of a majority with the default store.
-Workers could also ask all their coordinators' URLs before they join a new run. That would cover a second coordinator with an empty store while the first is up, and was not built.
+"No leader is past the last step" was true, and beside the point: another leader may be *before* it, and answer afterwards. And a backup or a lease proves nothing about a leader that did not use it.
+[other-stores.md](other-stores.md) has the repair, and what remains.

@@ -11,7 +11,7 @@ With the default SQLite store the stop stays in the process: only a restart read
 **Rejected.** Failing `stop` without a quorum: it must return under every failure. Clearing the stop when a restarted coordinator starts its term: a refused
 job file would then let a follower train. It is cleared after that term's first publication.
 
-**Limit.** A second running coordinator with its own SQLite store learns of a stop only from the voters. If none was reachable, no channel between the two exists.
+**Limit.** A second running coordinator with its own SQLite store learns of a stop only from the voters. If none was reachable, it trained on; see [KB46](KB46-stop-and-second-store.md).
 
 **Tests.** `test_stop_without_a_quorum_binds_the_next_leader`, `tests/faults/test_durable_commands.py`, and a check of every simulated publication.
 

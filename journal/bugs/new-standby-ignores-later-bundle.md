@@ -5,7 +5,7 @@
 **Cause.** `--output` was read only at the start of the process.
 
 **Fix.** A leader without a stored record reads both witnesses again once its machines suffice. If it then finds a bundle, it exits with 1, and the repeated command checks that bundle.
-The first version waited for that second read without a limit, so a mount that hung after the start kept the job from training. Now the first read of the term counts after one failure timeout.
+The first version waited for that second read without a limit, so a mount that hung after the start kept the job from training. The first read of the term then counted after one failure timeout, which was [wrong too](new-stale-read-begins-second-run.md).
 
 The independent check of clients' records then showed the same with `--min-workers`, where the head precedes the first save by any time. So they are also read before a new run's first publication.
 

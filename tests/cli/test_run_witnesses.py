@@ -1,6 +1,7 @@
 """No new run begins beside a backup, a bundle or the machines of an earlier week."""
 
 import shutil
+import time
 
 import pytest
 
@@ -64,6 +65,56 @@ def test_resumed_bundle_waits_for_the_run_in_its_backup(tmp_path, weeks):
         assert wait_for_status(weeks.url, lambda s: s.saved_step is not None).saved_step >= 7
 
 
+def test_backup_of_step_zero_resumes_on_new_machines(tmp_path, weeks):
+    job, backup = write_job_file(tmp_path / "job.toml", ENDLESS_STEP_COUNT), tmp_path / "backup"
+    machines = weeks.start_machines()
+    with weeks.start_week(job, "first", "--backup", backup) as coordinator:
+        wait_for_status(weeks.url, lambda status: status.backup_step == 0)
+        kill_processes([coordinator, *machines])
+    weeks.start_machines(names="cd")
+    with weeks.start_week(backup, "second", "--resume", "--backup", backup):
+        assert wait_for_step_or_pause(weeks.url, ("a", "b")).saved_step is not None
+
+
+@pytest.mark.parametrize("directory_name", ["empty", "first"])
+def test_old_run_does_not_return_after_a_resume(tmp_path, weeks, directory_name):
+    job, backup = write_job_file(tmp_path / "job.toml", ENDLESS_STEP_COUNT), tmp_path / "backup"
+    machines = weeks.start_machines()
+    weeks.run_week(job, "first", "--until-step", 2, "--backup", backup)
+    weeks.run_week(job, "first", "--until-step", 9)
+    kill_processes(machines)
+    machines = weeks.start_machines(names="cd")
+    weeks.run_week(backup, "second", "--resume", "--until-step", 5, "--backup", backup)
+    kill_processes(machines)
+    weeks.start_machines()
+    with weeks.start_week(job, directory_name, "--backup", backup):
+        status = wait_for_status(
+            weeks.url, lambda s: s.saved_step is not None or s.missing_machines == ("c", "d")
+        )
+        assert status.saved_step is None
+        weeks.start_machines(names="cd")
+        status = wait_for_status(weeks.url, lambda status: status.saved_step is not None)
+    assert status.run_id == describe_runs(tmp_path / "c").current.run_id
+
+
+@requires_s3
+def test_new_run_does_not_begin_on_an_earlier_read_of_the_backup(tmp_path, weeks, monkeypatch):
+    job, options = write_job_file(tmp_path / "job.toml"), ("--backup", f"s3://{BUCKET}/backup")
+    with S3Server(tmp_path / "store") as server:
+        server.configure_clients(monkeypatch)
+        with weeks.start_week(job, "waiting", *options, "--failure-timeout", 1):
+            wait_for_status(weeks.url, lambda status: "needs 2" in (status.reason or ""))
+            weeks.start_machines(names="a")
+            wait_for_status(weeks.url, lambda status: "and 1 connected" in (status.reason or ""))
+            server.is_down = True
+            weeks.start_machines(names="b")
+            wait_for_status(weeks.url, lambda status: status.machine_count == 2)
+            time.sleep(8)  # the earlier read counted after 2 s, and again before step 0
+            assert not list_events(tmp_path / "waiting", "leader_elected")
+            server.is_down = False
+            wait_for_status(weeks.url, lambda status: status.saved_step is not None)
+
+
 def test_empty_machines_complete_the_backup_of_a_finished_job_from_its_bundle(tmp_path, weeks):
     job, backup = write_job_file(tmp_path / "job.toml"), tmp_path / "backup"
     options = "--backup", backup, "--output", tmp_path / "bundle"
@@ -123,7 +174,7 @@ def test_run_that_waits_for_workers_does_not_begin_beside_a_later_one(tmp_path, 
             run_command("export", tmp_path / "other", "--output", path)
         weeks.start_machines(names="c")
         if witness == "--output":
-            assert coordinator.wait(TIMEOUT_S) == 1
+            assert coordinator.wait(TIMEOUT_S) in (0, 1)  # 0 if it has checked the bundle itself
         else:
             wait_for_status(weeks.url, lambda s: s.saved_step or "backup has" in (s.reason or ""))
     assert not list_events(tmp_path / "waiting", "saved")
@@ -136,7 +187,7 @@ def test_waiting_coordinator_begins_no_run_beside_a_later_bundle(tmp_path, weeks
         run_command("train", job, "--run-dir", tmp_path / "other")
         run_command("export", tmp_path / "other", "--output", bundle)
         weeks.start_machines()
-        assert coordinator.wait(TIMEOUT_S) == 1
+        assert coordinator.wait(TIMEOUT_S) in (0, 1)  # 0 if it has checked the bundle itself
     assert not list_events(tmp_path / "waiting", "leader_elected")
 
 

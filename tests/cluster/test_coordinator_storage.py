@@ -59,7 +59,7 @@ async def run_candidate(storage, directory, job=JOB):
     )
     with closing(EventLog(directory)) as event_log:
         guard, probe = JobGuard(settings, storage, None), LeaderProbe(storage.store, None)
-        candidate = Candidate(settings, storage, event_log, guard, probe)
+        candidate = Candidate(settings, storage, event_log, guard, probe, forwarder=None)
         task = asyncio.create_task(candidate.run())
         try:
             yield candidate

@@ -9,10 +9,13 @@ import pytest
 
 from exactring.cluster.coordinator.command_log import CommandLog
 from exactring.cluster.coordinator.storage import CoordinatorStorage
+from exactring.cluster.replica import Replica
 from exactring.cluster.settings import CoordinatorSettings, RunSettings
+from exactring.cluster.store.backend import PrefixedBackend
 from exactring.cluster.store.election import COMMANDS_KEY, RECORD_KEY, ControlStore
 from exactring.cluster.store.sqlite import SqliteBackend
 from exactring.storage.checksummed_json import encode_value
+from exactring.storage.directories import state_file
 from exactring.storage.directories.history import HistoryStore
 from exactring.storage.directories.run_directory import STORE_FILE
 from exactring.system.locks import DirectoryLock
@@ -20,13 +23,15 @@ from tests.support.cluster.restored_disk import publish_record
 from tests.support.jobs import build_job
 
 
-async def run_term(directory, publishes=True, histories=(), store_url=None):
+async def run_term(directory, publishes=True, histories=(), store_url=None, replay_id=None):
     """Return is_store_restored of the first term of a new process."""
-    run = RunSettings(job=build_job(steps=20))
+    run = RunSettings(job=build_job(steps=20), replay_id=replay_id)
     settings = CoordinatorSettings(
         run=run, run_directory=directory, host="", port=0, store_url=store_url
     )
-    store = ControlStore(SqliteBackend(directory / STORE_FILE), "url", is_exclusive=True)
+    backend = SqliteBackend(directory / STORE_FILE)
+    backend = PrefixedBackend(backend, "replay/") if replay_id else backend
+    store = ControlStore(backend, "url", is_exclusive=True)
     with closing(DirectoryLock(directory)) as lock:
         storage = CoordinatorStorage(store, lock)
         log = CommandLog(settings, storage)
@@ -103,3 +108,38 @@ def test_store_of_a_release_without_markers_counts_as_current(tmp_path):
     value = encode_value(HistoryStore(tmp_path / "voter").read_published_record())
     assert SqliteBackend(tmp_path / STORE_FILE).write_if(RECORD_KEY, None, {RECORD_KEY: value})
     assert not asyncio.run(run_term(tmp_path, store_url=f"sqlite://{tmp_path / STORE_FILE}"))
+
+
+def test_restored_store_of_an_earlier_release_counts_as_old(tmp_path):
+    publish_record(tmp_path / "voter", 1, "ab")
+    record = HistoryStore(tmp_path / "voter").read_published_record()
+    backend = SqliteBackend(tmp_path / STORE_FILE)
+    assert backend.write_if(RECORD_KEY, None, {RECORD_KEY: encode_value(record)})
+    backup = shutil.copy2(tmp_path / STORE_FILE, tmp_path / "backup")
+    os.utime(backup, (0, backup.stat().st_mtime - 60))
+    assert not asyncio.run(run_term(tmp_path))
+    shutil.copy2(backup, tmp_path / STORE_FILE)
+    assert asyncio.run(run_term(tmp_path, publishes=False))
+    assert asyncio.run(run_term(tmp_path))
+
+
+def test_worker_reports_the_record_that_a_snapshot_has_removed_under_it(tmp_path, monkeypatch):
+    monkeypatch.setattr(state_file, "is_restored", lambda *_: False)  # as with a block device
+    publish_record(tmp_path / "voter", 1, "ab")
+    shutil.copytree(tmp_path / "voter", tmp_path / "snapshot")
+    publish_record(tmp_path / "voter", 2, "ac")
+    replica = Replica(tmp_path / "voter")
+    expected = replica.read_machine_state().published
+    shutil.rmtree(tmp_path / "voter")
+    (tmp_path / "snapshot").rename(tmp_path / "voter")
+    state = replica.read_machine_state()
+    assert state.published != expected and (state.is_restored, state.retiring_record) == (
+        True,
+        expected,
+    )
+
+
+def test_replay_on_the_same_store_keeps_the_marker_of_the_training(tmp_path):
+    url = f"sqlite://{tmp_path / STORE_FILE}"
+    for replay_id in (None, "replay", None, "replay"):
+        assert not asyncio.run(run_term(tmp_path, store_url=url, replay_id=replay_id))

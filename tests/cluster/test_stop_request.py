@@ -25,6 +25,8 @@ def test_stop_takes_only_a_later_proposal_as_a_confirmation(published_sequence, 
         driver.record_count = driver.leader.published.record.sequence = published_sequence
 
     driver.dispatch = finish_recording
-    api = HttpApi(Mock(), SimpleNamespace(command_log=AsyncMock()), Mock(), Mock())
+    driver.check_backup = AsyncMock(return_value=True)
+    candidate = SimpleNamespace(command_log=AsyncMock(), others=AsyncMock())
+    api = HttpApi(Mock(), candidate, Mock(), Mock())
     response = asyncio.run(api._post_stop(Mock(), driver))
     assert msgspec.json.decode(response.body, type=Status).saved_step == expected_step

@@ -15,7 +15,7 @@ from exactring.cluster.consensus import acceptance, quorum, stable_voters
 from exactring.cluster.consensus.head import Evidence, Report, choose_head
 from exactring.cluster.control.commit import voters
 from exactring.job.spec import Exclusion
-from exactring.storage.commit_record import History, MachineId, continues_record
+from exactring.storage.commit_record import Coordination, History, MachineId, continues_record
 from tests.support.jobs import build_job
 from tests.support.ledgers import build_ledger
 
@@ -58,6 +58,7 @@ class Record(NamedTuple):
     head_step = property(lambda self: self.step)
     public_run_id = property(lambda self: self.run_id)
     settings_hash, is_first, is_resumed, unconfirmed = "", False, False, ()
+    coordination = Coordination()
     epoch = property(lambda self: self.order[0])
     job_hashes = property(lambda self: [self.revisions[:i] for i in range(len(self.revisions) + 1)])
     entries = property(lambda self: _build_revised_ledger(self.revisions)[: self.step + 1])

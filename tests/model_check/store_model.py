@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from exactring.cluster.consensus import quorum, skipped_voters
 from exactring.cluster.consensus.head import Evidence, Report, choose_head
 from exactring.cluster.protocol import MachineState
-from exactring.storage.commit_record import CommitRecord, MachineId
+from exactring.storage.commit_record import CommitRecord, Coordination, MachineId
 from tests.model_check.model import InvariantError
 
 
@@ -52,6 +52,10 @@ class State(NamedTuple):
 class StoreModel:
     def __init__(self, configuration):
         self._configuration = configuration
+        self._coordination = Coordination(
+            backup_path="backup" if configuration.has_backup else None,
+            has_retire_after=configuration.has_retire_after,
+        )
         self._choose_head = functools.cache(self._choose_head)  # tests replace the rules
 
     def create_initial_state(self):
@@ -68,6 +72,7 @@ class StoreModel:
             data_cursor=0,
             chain_hash="",
             recent_saves=(),
+            coordination=self._coordination,
         )
         disks = tuple(Disk(m, record if m in record.members else None) for m in machines)
         coordinators = Coordinator(record, True, True), Coordinator()
@@ -120,6 +125,7 @@ class StoreModel:
             run_id="run",
             own_records=[coordinator.record] if coordinator.record else [],
             has_stored_record=coordinator.has_store,
+            coordination=self._coordination,
             backup_records=sorted(backup_records, key=lambda record: record.order),
         )
         decision = choose_head(evidence)
@@ -159,6 +165,7 @@ class StoreModel:
                 has_stored_record=True,
                 is_store_shared=False,
                 has_backup_record=configuration.has_backup,
+                is_skip_announced=configuration.has_retire_after,
             )
             if added or not configuration.has_retire_after:
                 retiring = replace(record, unconfirmed=record.unconfirmed + added)

@@ -12,7 +12,7 @@ from exactring.cluster.control.leader import Leader
 from exactring.cluster.coordinator.retirement import RetirementTimer
 from exactring.cluster.run_blobs import collect_memory_blobs
 from exactring.errors import InputError
-from exactring.storage.commit_record import hash_content
+from exactring.storage.commit_record import Coordination, hash_content
 from tests.simulation.clock import Process
 
 LEASE_S = 1.0
@@ -87,7 +87,34 @@ class Coordinator(Process):
         if is_stored:
             self._store.commands = self._store.commands.add_stop(at_s, self.host)
         self.handle(events.StopRequested(at_s))
+        if is_stored and self.leader:
+            for other in self._list_other_coordinators():
+                other.receive_stop(self.leader.current_stop)
         return is_stored
+
+    def receive_stop(self, stop):
+        self._evidence.relayed_stop, leader = stop, self.leader
+        if leader and leader.publisher and leader.current_stop is None:
+            self.handle(events.StopRequested(stop.at_unix_s))
+
+    def _list_other_coordinators(self):
+        """Return those that the workers list, and that answer."""
+        world, urls = self._world, sorted(self._evidence.coordinator_urls - {self.host})
+        others = (world.coordinators[url] for url in urls)
+        return [
+            other
+            for other in others
+            if other.is_alive and not other.is_paused
+            if not world.is_route_cut(self.host, other.host, None)
+        ]
+
+    def _read_other_coordinators(self):
+        evidence = self._evidence
+        if evidence.unread_urls or (self.leader and self.leader.lacks_voters):
+            for other in () if self._run.origin else self._list_other_coordinators():
+                if other.leader and other.leader.published:
+                    evidence.add_coordinator_record(other.leader.published.record)
+            evidence.unread_urls = set()
 
     def retire_machines(self, names, accepts_unknown_saves=False):
         """Return whether the command was accepted, and the store has it."""
@@ -191,8 +218,17 @@ class Coordinator(Process):
             self.handle(events.EpochRecorded())
 
     def _check_lease(self, leader):
-        if self._holds_lease(leader):
+        if not self._holds_lease(leader):
+            return
+        backup, step_count = self._world.backup, self._run.job.steps
+        if not leader.checks_backup:
             self.handle(events.LeaseChecked())
+        elif backup.is_down or all(record.head_step < step_count for record in backup.records):
+            self.handle(events.LeaseChecked(is_held=not backup.is_down))
+        elif leader.publisher.latest.record.step < step_count:
+            self._end_term()
+        else:
+            self.handle(events.LeaseChecked(is_held=False))
 
     def _serve_backup_requests(self):
         evidence, backup = self._evidence, self._world.backup
@@ -241,6 +277,11 @@ class Coordinator(Process):
                 stored_epoch=store.epoch,
                 mirror=self._world.mirrors.get(self.host),
                 is_exclusive=self._world.is_exclusive,
+                coordination=Coordination(
+                    backup_path="backup" if self._evidence.has_backup else None,
+                    store_url=None if self._world.is_exclusive else "store",
+                    has_retire_after=self._retirement_timer is not None,
+                ),
                 process_started_at_unix_s=self._started_at_s,
                 started_at_unix_s=now_s,
                 may_be_outdated=self._may_be_outdated,
@@ -252,6 +293,7 @@ class Coordinator(Process):
         if self.leader and store.holder == self._leader_id:
             store.expires_at_s = now_s + LEASE_S
         self._serve_backup_requests()
+        self._read_other_coordinators()
         self.handle(events.Tick())
         timer = self.leader and self._retirement_timer
         if timer and (names := timer.list_overdue_machines(self.leader, now_s)):

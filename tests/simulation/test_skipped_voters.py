@@ -3,12 +3,8 @@
 World checks that no read returns an older step than an earlier one.
 """
 
-import dataclasses
-
 import pytest
-from msgspec.structs import replace
 
-from exactring.job.spec import Exclusion
 from tests.simulation.coordinator import Store
 from tests.simulation.scaling import count_events, kill_machines
 from tests.simulation.world import run_for
@@ -28,55 +24,16 @@ from tests.support.simulation.large_clusters import (
     restart_coordinator,
     retire_machines,
 )
-
-RETIRE_AFTER_S = 3
-LONG_STEP_COUNT = 1500
-
-
-def create_trained_world(machine_count=3, **fields):
-    """Return the world and its voters at step 20."""
-    world = create_small_world(machine_count, LONG_STEP_COUNT, **fields)
-    for host in world.separate_stores:  # it would get some of the machines
-        world.coordinators[host].kill()
-    run_until_step(world, 20)
-    for host in world.separate_stores:
-        world.start_coordinator(host)
-        run_for(world, 1)
-    if world.backup:
-        back_up_head(world)
-    return world, list_voters(world)
-
-
-def get_status(world):
-    return get_leader(world).get_status(False)
-
-
-def replace_machines(world, names, keeps_names):
-    if keeps_names:
-        for name in names:
-            world.replace_disk(name)
-    else:
-        kill_machines(world, names)
-        for _ in names:
-            world.add_machine()
-
-
-def wait_for_read(world, min_step):
-    world.clock.run_until(world.clock.now_s + 300, lambda: world._highest_read_step >= min_step)
-    assert world._highest_read_step >= min_step, get_status(world)
-
-
-def finish_job(world, run_id):
-    wait_for_read(world, LONG_STEP_COUNT)
-    assert world.final_status.run_id == run_id
-
-
-def run_under_another_store(world, step):
-    """Return the first store, which is intact, after a term under a second one has reached step."""
-    store = copy_store(world)
-    restart_coordinator(world, is_store_lost=True)
-    wait_for_read(world, step)
-    return store
+from tests.support.simulation.skipped_voters import (
+    LONG_STEP_COUNT,
+    RETIRE_AFTER_S,
+    create_trained_world,
+    finish_job,
+    get_status,
+    replace_machines,
+    run_under_another_store,
+    wait_for_read,
+)
 
 
 @pytest.mark.parametrize("has_backup", [False, True])
@@ -114,10 +71,12 @@ def test_paused_leader_counts_no_new_disk_as_a_voter(retire_after_s):
     world, names = create_trained_world(5, has_separate_stores=True, retire_after_s=retire_after_s)
     first = next(item for item in world.coordinators.values() if item.leader.published)
     [second] = (item for item in world.coordinators.values() if item is not first)
+    # Its own store would get a pending record after the pause, although no reader does.
+    world.clock.run_until(world.clock.now_s + 5, lambda: first.leader.publisher.is_caught_up)
     first.is_paused = True
     wait_for_read(world, 600)
     first.resume()
-    world.cut_links |= {(name, first.host) for name in names[3:]}
+    world.cut_links |= {(name, first.host) for name in (*names[3:], second.host)}
     world.cut_links |= {(name, second.host) for name in names[:3]}
     replace_machines(world, names[:3], keeps_names=True)
     world.clock.run_until(world.clock.now_s + 60, lambda: world.published.record.unconfirmed)
@@ -136,7 +95,7 @@ def test_retirement_that_was_given_up_does_not_count_in_the_next_term(has_writte
     wait_for_read(world, 400)
     world.backup.is_down = True
     first.resume()
-    world.cut_links |= {(name, first.host) for name in names}
+    world.cut_links |= {(name, first.host) for name in (*names, second.host)}
     world.cut_links |= {(world.add_machine(), second.host) for _ in range(2)}
     run_for(world, 15)
     assert "--backup" in first.leader.get_status(False).reason
@@ -145,42 +104,6 @@ def test_retirement_that_was_given_up_does_not_count_in_the_next_term(has_writte
     world.backup.is_down = False
     run_for(world, 15)
     assert world.mirrors[first.host].record.unconfirmed
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="that term left no record there")
-def test_step_does_not_move_back_after_a_term_without_the_backup():
-    world, names = create_trained_world(retire_after_s=RETIRE_AFTER_S, has_backup=True)
-    backup, world.backup = world.backup, None
-    store = run_under_another_store(world, 300)
-    world.backup = backup
-    replace_machines(world, names, keeps_names=False)
-    restore_store(world, store)
-    run_for(world, 20)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="that term left no record there")
-def test_step_does_not_move_back_when_a_shared_store_is_used_again():
-    world, names = create_trained_world(retire_after_s=RETIRE_AFTER_S, is_exclusive=False)
-    for host in list(world.coordinators)[1:]:
-        world.coordinators[host].kill()
-    store = run_under_another_store(world, 300)
-    replace_machines(world, names, keeps_names=False)
-    restore_store(world, store)
-    run_for(world, 20)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the skipped voters know it")
-def test_leader_without_proof_publishes_no_revision_that_another_has_replaced():
-    world, names = create_trained_world(retire_after_s=RETIRE_AFTER_S)
-    store, run, ledger = run_under_another_store(world, 40), world.run, world.ledger
-    job = replace(run.job, exclusions=(Exclusion(start=0, stop=9, from_step=80),))
-    world.run, world.ledger = dataclasses.replace(run, job=job), world.get_ledger(job)
-    restart_coordinator(world)
-    wait_for_read(world, 100)
-    replace_machines(world, names, keeps_names=False)
-    world.run, world.ledger = run, ledger
-    restore_store(world, store)
-    world.clock.run_until(world.clock.now_s + 300, lambda: world.final_status)
 
 
 def test_loss_before_the_first_backup_withholds_no_step():
@@ -464,41 +387,3 @@ def test_retire_after_outlasts_terms_beside_an_unpublished_proposal():
     wait_for_read(world, 40)
     replace_machines(world, names, keeps_names=False)
     wait_for_read(world, 100)
-
-
-def pause_machines(world, names):
-    workers = [worker for name in names for worker in world.workers[name]]
-    for worker in workers:
-        worker.is_paused = True
-    return workers
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the stores share no channel")
-def test_stop_without_a_voter_binds_a_coordinator_with_another_private_store():
-    world, names = create_trained_world(has_separate_stores=True)
-    first = next(item for item in world.coordinators.values() if item.leader.published)
-    workers = pause_machines(world, names)
-    run_for(world, 3)
-    assert first.stop_job()
-    run_for(world, 3)
-    first.kill()
-    step = world.published.record.step
-    for worker in workers:
-        worker.resume()
-    run_for(world, 20)
-    assert world.published.record.step < step + 20
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the last step needs no proof")
-def test_step_does_not_move_back_after_a_leader_without_proof_has_finished():
-    world, names = create_trained_world(retire_after_s=RETIRE_AFTER_S)
-    first_store = run_under_another_store(world, 100)
-    second_store, run_id = copy_store(world), world.published.record.run_id
-    replace_machines(world, names, keeps_names=False)
-    restore_store(world, first_store)
-    finish_job(world, run_id)
-    kill_machines(world, world.workers)
-    restore_store(world, second_store)
-    world.published = None
-    start_machines(world, names)
-    run_for(world, 5)

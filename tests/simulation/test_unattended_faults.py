@@ -32,6 +32,19 @@ def lead_with_each_store(world):
     return world.published
 
 
+def retire_skipped_voters(world, host):
+    """Without a witness, only an operator can say that they follow no other coordinator."""
+    coordinator = world.coordinators[host]
+    world.clock.run_until(
+        world.clock.now_s + 300, lambda: world.mirrors[host].record.step == STEP_COUNT
+    )
+    run_for(world, 2)
+    if groups := world.mirrors[host].record.unconfirmed:
+        assert world.final_status is None
+        names = {member.name for group in groups for member in group.members}
+        assert coordinator.retire_machines(names, accepts_unknown_saves=True)
+
+
 def run_history(seed, store_kind, has_backup):
     fields = STORE_FIELDS[store_kind] | {"has_backup": has_backup, "retire_after_s": 2}
     random = Random(seed)
@@ -82,6 +95,8 @@ def run_history(seed, store_kind, has_backup):
         host = max(world.mirrors, key=lambda key: world.mirrors[key].record.step)
         for coordinator in (item for item in world.coordinators.values() if item.host != host):
             coordinator.kill()
+        if world.separate_stores and not world.backup:
+            retire_skipped_voters(world, host)
         world.clock.run_until(world.clock.now_s + 300, lambda: world.final_status)
         assert world.final_status and world.final_status.run_id == first.record.run_id
     except AssertionError as error:

@@ -113,6 +113,7 @@ class Worker(SupervisedProcess):
                 computes=True,
                 ring_size=len(self.plan.members) if self.plan else 0,
                 running=self._describe_generation(),
+                coordinator_urls=tuple(hosts) if len(hosts := self._world.coordinators) > 1 else (),
             )
             self._connection.send(hello)
             if self.is_leaving:

@@ -39,10 +39,15 @@ _LOW_SPACE_SAVE_COUNT = 8  # with room for more, a spare save fits whatever the 
 
 class Replica(HistoryStore):
     _save_byte_count: float = math.inf  # of the largest step at the last count
+    _reported: tuple[str, CommitRecord] | None = None  # a disk id, and its last publication
 
     def read_machine_state(self, *, has_listing: bool = False) -> MachineState:
         """Return the state, which the leader takes as proof that it is durable."""
-        state = self._state_file.read_durable_state()
+        reported, state = self._reported, self._state_file.read_durable_state()
+        # Only this process knows what a snapshot that was restored under it has removed.
+        forgotten = reported[1] if reported and reported[0] == state.disk_id else None
+        if state.published and (forgotten is None or forgotten.order <= state.published.order):
+            self._reported, forgotten = (state.disk_id, state.published), None
         listing = None
         if has_listing:
             states = self.checkpoints.list_states()
@@ -57,7 +62,8 @@ class Replica(HistoryStore):
             file_hashes=self.blobs.list_intact_hashes(),
             partial_part_counts=self.blobs.count_partial_parts(),
             is_history_readable=self._is_readable(state),
-            is_restored=self._state_file.is_restored(state),
+            is_restored=bool(forgotten) or self._state_file.is_restored(state),
+            retiring_record=state.retiring_record or forgotten,
             listing=listing,
             free_byte_count=free_byte_count,
             step_byte_counts=self._count_step_bytes(state.record)

@@ -61,6 +61,23 @@ class UnconfirmedVoters(Struct, frozen=True):
     has_unknown_saves: bool  # retiring them needs --accept-unknown-saves
 
 
+class Coordination(Struct, frozen=True, kw_only=True, omit_defaults=True):
+    """What the leaders of other control stores must know of a record's leader and its workers."""
+
+    backup_path: str | None = None  # --backup
+    store_url: str | None = None  # --store
+    has_retire_after: bool = False  # this leader or an earlier one has --retire-after
+    has_earlier_store: bool = False  # a leader has taken over without the last publication
+    urls: tuple[str, ...] = ()  # the --coordinator URLs of the workers that have several
+    replaced_run_ids: tuple[str, ...] = ()  # those that the backup had when this run began
+    confirmed_job_hash: Hash | None = None  # if the record is withheld: the last that readers saw
+
+    @property
+    def checks_backup(self) -> bool:
+        """An earlier store may finish the job without these voters, and says so in the backup."""
+        return bool(self.backup_path) and self.has_retire_after and self.has_earlier_store
+
+
 class Failure(Struct, frozen=True):
     exit_code: int
     message: str
@@ -178,6 +195,7 @@ class CommitRecord(Struct, frozen=True, kw_only=True):
     pinned_saves: tuple[CheckpointId, ...] = ()  # readers are copying them
     lost_head: LostHead | None = None  # readers get no head until step has reached it
     unconfirmed: tuple[UnconfirmedVoters, ...] = ()  # readers get no head while there are any
+    coordination: Coordination = Coordination()
     resumed_run_id: str | None = None  # set when a run resumes on outdated disks
     exported_step: Natural | None = None  # if it equals step, a bundle has all of the ended run
     stopped_at_unix_s: float | None = None  # set by `stop`; a coordinator started later resumes

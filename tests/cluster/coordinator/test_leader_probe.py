@@ -28,7 +28,7 @@ def start_follower(stack, store, directory):
     event_log, forwarder = stack.enter_context(closing(EventLog(directory))), Forwarder(settings)
     stack.push_async_callback(forwarder.close)
     guard, probe = JobGuard(settings, storage, forwarder), LeaderProbe(store, forwarder)
-    candidate = Candidate(settings, storage, event_log, guard, probe)
+    candidate = Candidate(settings, storage, event_log, guard, probe, forwarder=forwarder)
     for coroutine in candidate.run(), probe.probe_leader():
         stack.callback(asyncio.create_task(coroutine).cancel)
     return probe

@@ -10,10 +10,11 @@ from typing import Literal, NamedTuple
 
 from msgspec.structs import replace
 
-from exactring.cluster.consensus import quorum, skipped_voters
+from exactring.cluster.consensus import other_stores, quorum, skipped_voters
 from exactring.cluster.protocol import MachineState
 from exactring.storage.commit_record import (
     CommitRecord,
+    Coordination,
     DeletedRun,
     MachineId,
     Membership,
@@ -44,7 +45,7 @@ class Evidence:
     own_records: Sequence[CommitRecord] = ()  # published; of the store and the run directory
     has_stored_record: bool = False  # the store itself has one of them, and is not a known copy
     is_store_outdated: bool = False  # an earlier decision has found that
-    is_store_shared: bool = False  # every coordinator of the run is meant to use it
+    coordination: Coordination = dataclasses.field(default_factory=Coordination)  # this leader's
     recorded_epoch: int = 0  # the highest in the store
     reported_publications: Sequence[CommitRecord] = ()  # also by machines that have disconnected
     reported_proposals: Sequence[CommitRecord] = ()  # likewise
@@ -55,6 +56,7 @@ class Evidence:
     abandoned: Collection[CommitRecord] = ()  # their ledgers contradict a published record
     retired_disk_ids: Collection[str] = ()
     overdue_disk_ids: Collection[str] = ()  # they have been absent for --retire-after
+    promised_disk_ids: Collection[str] = ()  # promised to an earlier term, but have no record of it
     accepts_unknown_saves: bool = False
     origin_step: int | None = None  # of the bundle or backup that the leader was given to resume
     resumes_backup: bool = False  # that is the backup of backup_records
@@ -80,6 +82,7 @@ class Decision:
     skipped_disk_ids: frozenset[str] = frozenset()  # absent; the next record needs none of them
     retired_disk_ids: frozenset[str] = frozenset()  # overdue, or retired by another leader
     unconfirmed: skipped_voters.Unconfirmed = ()  # for the next record
+    is_final: bool = False  # readers may have seen the job's last step
     needs_voter_record: bool = False  # the backup must have the next record before any reader
     wait_reason: WaitReason | None = None
     missing_machines: tuple[str, ...] = ()
@@ -93,7 +96,8 @@ def choose_head(evidence: Evidence) -> Decision:
     newest = quorum.choose_newest_record(filter(None, (*stored, listed)), published)
     has_stored_record = evidence.has_stored_record and not _is_store_outdated(evidence, published)
     source: HeadSource = "voters"
-    if later := _list_later_backup_records(evidence, newest):
+    is_unstarted = newest is not None and newest.is_first and not published
+    if later := _list_later_backup_records(evidence, None if is_unstarted else newest):
         run_id = later[0].run_id
         published = [record for record in (*published, *later) if record.run_id == run_id]
         earlier = [newest] if newest and newest.run_id == run_id else []
@@ -122,6 +126,11 @@ def choose_head(evidence: Evidence) -> Decision:
         newest = _replace_head(newest, deletion, deletion.finished_job_hashes or job_hashes)
     confirmed = [*published, *backup_records]
     unpublished = *stored, *(r for r in evidence.reported_proposals if r.run_id == newest.run_id)
+    withheld = newest
+    groups = max(published, key=lambda record: record.order, default=newest).unconfirmed
+    if groups and source == "voters" and not (newest in published or newest.unconfirmed):
+        # Its leader may have ended before the backup had this first record for readers.
+        withheld = replace(newest, unconfirmed=groups)
     decision = Decision(
         newest=newest,
         candidate=candidate,
@@ -134,7 +143,7 @@ def choose_head(evidence: Evidence) -> Decision:
             key for r in forks if r in _list_publications(evidence) for key in r.retired_disk_ids
         ),
         unconfirmed=skipped_voters.follow_later_records(
-            newest, (*confirmed, *unpublished), confirmed
+            withheld, (*confirmed, *unpublished), confirmed
         ),
     )
     return _check_voters(decision, newest, evidence)
@@ -167,32 +176,42 @@ def _check_voters(decision: Decision, newest: CommitRecord, evidence: Evidence) 
     voter_ids = {member.disk_id for members in memberships for member in members}
     incomplete = [m for m in memberships if not _has_quorum(m, present, retired, has_stored_record)]
     skipped = frozenset(m.disk_id for members in incomplete for m in members) - present - retired
-    step = max(newest.head_step, evidence.origin_step or 0)
+    shown = *decision.published, *([] if decision.source == "voters" else [newest])
+    step = max([evidence.origin_step or 0, *(r.head_step for r in shown if not r.unconfirmed)])
     is_final = evidence.last_step is not None and step >= evidence.last_step
     needs_proof = not (is_settled or is_final or evidence.has_fixed_machines)
     needs_witness = needs_proof and bool(not has_stored_record or skipped or retired & voter_ids)
     if (needs_witness or (is_unstarted and not is_final)) and evidence.has_unread_witness:
         return dataclasses.replace(decision, wait_reason="unread_witness")
     added: skipped_voters.Unconfirmed = ()
+    missing: skipped_voters.Unconfirmed = ()
     if needs_proof and not (needs_new_run_id or evidence.accepts_unknown_saves):
+        order = skipped_voters.get_confirmed_order(newest)
+        backup_records = [r for r in evidence.backup_records if r.run_id == newest.run_id]
+        witnesses = other_stores.list_own_witnesses(evidence.coordination, backup_records)
+        last = max(decision.published, key=lambda record: record.order, default=newest)
         for members in incomplete:
             added += skipped_voters.find_unconfirmed_voters(
                 members,
                 present,
                 retired,
-                order=skipped_voters.get_confirmed_order(newest),
+                order=order,
                 has_stored_record=has_stored_record,
-                is_store_shared=evidence.is_store_shared,
+                is_store_shared=evidence.coordination.store_url is not None,
                 replaced_names={report.machine.name for report in evidence.reports},
-                has_backup_record=any(r.run_id == newest.run_id for r in evidence.backup_records),
+                promised_disk_ids=evidence.promised_disk_ids,
+                has_backup_record=bool(backup_records),
+                is_skip_announced=other_stores.is_skip_announced(last, witnesses),
             )
+        if not has_stored_record:
+            missing = other_stores.find_missing_witnesses((newest, last), witnesses, order)
     # The operator has retired them on evidence that is no longer current, so it is no proof.
     retiring = (
         m for group in added for m in group.members if m.disk_id in evidence.retired_disk_ids
     )
     if names := tuple(sorted({member.name for member in retiring})):
         return dataclasses.replace(decision, wait_reason="unreliable_disks", missing_machines=names)
-    unconfirmed = () if is_final else (*decision.unconfirmed, *added)
+    unconfirmed = () if is_final else (*decision.unconfirmed, *added, *missing)
     unheard = {member.disk_id for group in unconfirmed for member in group.members}
     return dataclasses.replace(
         decision,
@@ -200,6 +219,7 @@ def _check_voters(decision: Decision, newest: CommitRecord, evidence: Evidence) 
         skipped_disk_ids=skipped,
         retired_disk_ids=decision.retired_disk_ids.union(() if added else overdue) - unheard,
         unconfirmed=unconfirmed,
+        is_final=is_final,
         needs_voter_record=needs_witness,
     )
 
@@ -329,7 +349,12 @@ def _list_later_backup_records(
     evidence: Evidence, newest: CommitRecord | None
 ) -> list[CommitRecord]:
     """Return the backup's records of one run, if they are past the store and the machines."""
-    records = [record for record in evidence.backup_records if _is_past_origin(record, evidence)]
+    replaced = {key for r in evidence.backup_records for key in r.coordination.replaced_run_ids}
+    records = [record for record in evidence.backup_records if record.run_id not in replaced]
+    if newest and newest.run_id in replaced and records:  # a resume has begun from an earlier step
+        run_id = max(records, key=lambda record: (record.head_step, record.order)).run_id
+        return [record for record in records if record.run_id == run_id]
+    records = [record for record in records if _is_past_origin(record, evidence)]
     last = max(records, key=lambda record: (record.head_step, record.order), default=None)
     # A run that has begun from a backup is ahead of that backup's manifests, but not of its voters.
     is_free = newest is None or not (evidence.own_records or newest.is_resumed)

@@ -152,7 +152,7 @@ def is_confirmation_quorum(
     required_count = min(member_count, member_count - count_read_quorum(member_count) + 2)
     if is_store_exclusive:
         required_count = count_write_quorum(member_count)
-    return sum(member in confirmed_by for member in membership) >= required_count
+    return sum(map(confirmed_by.__contains__, membership)) >= required_count
 
 
 def choose_newest_record(

@@ -1,15 +1,27 @@
 """What a coordinator process has learned of its job's runs. It outlasts terms and connections.
 
 The Leader adds what machines report. The server answers its requests for the two external
-witnesses, --backup and --output, each of which is unknown until it has been read.
+witnesses, --backup and --output, each of which is unknown until it has been read, and asks the
+other coordinators that the workers list.
 """
 
 from collections.abc import Iterable
 from contextlib import suppress
 
+from msgspec import Struct
+
 from exactring.storage.checksummed_json import decode_value, encode_value
 from exactring.storage.commit_record import CommitRecord, History, RetainedRun
 from exactring.system.decoding import DECODE_ERRORS
+
+MAX_COORDINATOR_URL_COUNT = 32  # bounds the record
+
+
+class RelayedStop(Struct, frozen=True):
+    """A stop that another coordinator has received while this process was running."""
+
+    at_unix_s: float
+    epoch: int  # a record of a later one, without this stop, has resumed the job
 
 
 class _RecordSet:
@@ -59,6 +71,10 @@ class RunEvidence:
         self.lacks_backup_history = False  # the backup has answered, and has no intact step
         self.backup_history: History | None = None
         self._publications, self._proposals, self._backup = _RecordSet(), _RecordSet(), _RecordSet()
+        self.coordinator_urls: set[str] = set()  # they may include this coordinator's own
+        self.unread_urls: set[str] = set()  # no attempt has ended since the last request
+        self.relayed_stop: RelayedStop | None = None
+        self._coordinators = _RecordSet()
         self._discarded_run_ids: set[str] = set()
 
     @property
@@ -66,15 +82,31 @@ class RunEvidence:
         """No read of the backup that began after the last request has succeeded."""
         return self.has_backup and self.answered_count < self.request_count
 
+    @property
+    def has_unread_witness(self) -> bool:
+        return self.is_backup_unknown or self.is_output_unknown or bool(self.unread_urls)
+
     def start_term(self) -> None:
         """A bit flip in a record must not outlast a term."""
-        for records in (self._publications, self._proposals, self._backup):
+        for records in (self._publications, self._proposals, self._backup, self._coordinators):
             records.repair_records()
         self.request_reads()
 
     def request_reads(self) -> None:
         self.is_output_unknown, self.is_awaited = self._has_output, False
+        self.unread_urls = set(self.coordinator_urls)
         self.request_backup_read()
+
+    def add_coordinator_urls(self, urls: Iterable[str]) -> None:
+        for url in urls:
+            has_room = len(self.coordinator_urls) < MAX_COORDINATOR_URL_COUNT
+            if has_room and url not in self.coordinator_urls:
+                self.coordinator_urls.add(url)
+                self.unread_urls.add(url)
+
+    def add_coordinator_record(self, record: CommitRecord) -> None:
+        self._coordinators.add_record(record)
+        self._publications.add_record(record)
 
     def request_backup_read(self, voter_record: CommitRecord | None = None) -> None:
         self.request_count, self.voter_record = self.request_count + 1, voter_record
@@ -109,6 +141,10 @@ class RunEvidence:
 
     def list_backup_records(self) -> list[CommitRecord]:
         return self._list_kept(self._backup)
+
+    def list_external_records(self) -> list[CommitRecord]:
+        """Return those of the backup and of other coordinators, which no machine need have."""
+        return self.list_backup_records() + self._list_kept(self._coordinators)
 
     def _list_kept(self, records: _RecordSet) -> list[CommitRecord]:
         return [r for r in records.list_records() if r.run_id not in self._discarded_run_ids]

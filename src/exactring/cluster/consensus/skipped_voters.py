@@ -23,13 +23,17 @@ def find_unconfirmed_voters(
     has_stored_record: bool,
     is_store_shared: bool,
     has_backup_record: bool,
+    is_skip_announced: bool,
     replaced_names: Collection[str] = (),
+    promised_disk_ids: Collection[str] = (),
 ) -> Unconfirmed:
     """Return the absent members that a leader has to hear before it answers readers.
 
     With the last publication of its own store, it only has to exclude the leaders of other stores.
-    Each of those has the promises of a read quorum, and has written a record to the backup. Without
-    that publication it needs a read quorum, and the backup's word that nobody has retired it.
+    Each of those has the promises of a read quorum, and if is_skip_announced has used the backup or
+    the shared store. Without that publication it needs a read quorum, and the backup's word that
+    nobody has retired it.
+    The voters of promised_disk_ids may be in that read quorum, and only a majority has its record.
     The fault model requires surviving one empty disk beside an empty store, even without a backup.
     """
     members = [member for member in membership if member.disk_id not in retired_disk_ids]
@@ -38,7 +42,9 @@ def find_unconfirmed_voters(
     has_read_quorum = present_count >= quorum.count_read_quorum(len(membership))
     if has_stored_record:
         required_count = len(members) - quorum.count_read_quorum(len(members)) + 1 - present_count
-        has_proof = is_store_shared or has_backup_record
+        if any(member.disk_id in promised_disk_ids for member in members):
+            required_count = len(members) // 2 + 1 - present_count
+        has_proof = is_skip_announced and (is_store_shared or has_backup_record)
     else:
         is_tolerated = len(absent) == 1 and absent[0].name in replaced_names
         required_count = len(absent)
@@ -74,6 +80,16 @@ def follow_withheld_record(unconfirmed: Unconfirmed, record: CommitRecord) -> Un
     memberships = record.members, *record.predecessors
     added = (UnconfirmedVoters(order, item, len(item), True) for item in memberships)
     return tuple(dict.fromkeys((*unconfirmed, *added)))
+
+
+def require_all_voters(unconfirmed: Unconfirmed, promised_disk_ids: Collection[str]) -> Unconfirmed:
+    """The leader that these voters have promised may have written its record to the others."""
+    return tuple(
+        replace(group, required_count=len(group.members))
+        if any(member.disk_id in promised_disk_ids for member in group.members)
+        else group
+        for group in unconfirmed
+    )
 
 
 def remove_voters(

@@ -58,6 +58,14 @@ class Context:
         return len(run.expected_ledger) - 1 if run.replay_id else run.job.steps
 
     @property
+    def origin_step(self) -> int | None:
+        """The step of the bundle or backup that the run starts from. Step 0 needs no run.origin."""
+        run = self.run
+        if run.origin:
+            return run.origin.step
+        return 0 if run.expected_ledger and run.replay_id is None else None
+
+    @property
     def now_unix_s(self) -> float:
         return self.term.started_at_unix_s + self.now_s - self.started_at_s
 

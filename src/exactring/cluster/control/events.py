@@ -9,7 +9,7 @@ from dataclasses import dataclass, field
 from exactring.cluster.consensus.run_evidence import RunEvidence
 from exactring.cluster.control.commands import Commands
 from exactring.cluster.protocol import CoordinatorMessage, StoreFilePart, WorkerMessage
-from exactring.storage.commit_record import CommitRecord, History
+from exactring.storage.commit_record import CommitRecord, Coordination, History
 
 TICK_INTERVAL_S = 0.05
 
@@ -24,6 +24,7 @@ class Term:
     mirror: History | None  # the coordinator's own copy of the last history that it published
     is_exclusive: bool  # no other coordinator can use the store, as with SQLite
     process_started_at_unix_s: float
+    coordination: Coordination = field(default_factory=Coordination)  # of this coordinator alone
     started_at_unix_s: float = 0.0  # of the term
     # This process has led the run or followed its leader, so it may have missed an edit.
     may_be_outdated: bool = False
@@ -65,7 +66,7 @@ class EpochRecorded:
 class LeaseChecked:
     """The last CheckLease action has ended. If the lease is lost, the server ends the term."""
 
-    is_held: bool = True  # False if the store did not answer
+    is_held: bool = True  # False if the store or the backup did not answer
 
 
 @dataclass(frozen=True)
@@ -176,7 +177,10 @@ class RecordEpoch:
 
 @dataclass(frozen=True)
 class CheckLease:
-    """Read from the store that this term still holds the lease. Answer with LeaseChecked."""
+    """Read from a shared store that this term still holds the lease. Answer with LeaseChecked.
+
+    With Leader.checks_backup, also read there that no other leader has finished the job.
+    """
 
 
 @dataclass(frozen=True)

@@ -9,6 +9,7 @@ from collections.abc import Iterable
 from weakref import WeakSet
 
 from exactring.cluster import protocol
+from exactring.cluster.consensus.run_evidence import RelayedStop
 from exactring.cluster.control import events, reporting
 from exactring.cluster.control.commit.absent_voters import AbsentVoters
 from exactring.cluster.control.commit.blob_transfer import BlobLoader
@@ -79,6 +80,7 @@ class Leader:
         self._unobserved_s = 0.0  # in which the leader did not run, since the last pass
         self._logged_state: tuple[State, str | None] = ("starting", None)
         self._rate = reporting.SampleRate(run.job.global_batch_size)
+        self._retired_names = {machine.name for machine in term.commands.retired}
         self._notified_workers: WeakSet[Worker] = WeakSet()
         record = term.stored_record
         self._has_edit = record is not None and hash_job(run.job) not in record.job_hashes
@@ -110,9 +112,25 @@ class Leader:
 
     @property
     def lacks_voters(self) -> bool:
-        """It has no head or no quorum, so the backup may have news of another leader."""
-        publisher = self._state.publisher
-        return bool(publisher.missing_machines) if publisher else self._context.failure is None
+        """It has no head, quorum or proof, so a witness may have news of another leader."""
+        if publisher := self._state.publisher:
+            return bool(publisher.missing_machines or self._state.unconfirmed)
+        return self._context.failure is None
+
+    @property
+    def checks_backup(self) -> bool:
+        """Readers get a step only while the backup says that no other leader has finished."""
+        published = self.published
+        if published is None or self._is_head_final(published):
+            return False
+        return published.record.coordination.checks_backup
+
+    @property
+    def current_stop(self) -> RelayedStop | None:
+        """The operator's stop, as other coordinators are told of it."""
+        at_unix_s, newest = self._state.stopped_at_unix_s, self._discovery.newest
+        epoch = max(self._context.epoch, newest.epoch if newest else 0)
+        return None if at_unix_s is None else RelayedStop(at_unix_s, epoch)
 
     @property
     def external_checkpoints(self) -> ExternalCheckpoints:
@@ -184,7 +202,7 @@ class Leader:
         )
 
     def find_machines(self, names: tuple[str, ...], accepts_unknown_saves: bool) -> set[MachineId]:
-        """A machine that has replaced an awaited disk keeps its new disk."""
+        """A machine that has replaced an awaited or retired disk keeps its new disk."""
         known, name_set = self._state.list_retirable_machines(), set(names)
         voters = {voter for members in self._discovery.memberships for voter in members}
         replacements = self._find_connected(self._discovery.missing_machines) - voters
@@ -193,6 +211,10 @@ class Leader:
         if publisher := self._state.publisher:
             voters = {voter for members in publisher.list_memberships() for voter in members}
             replacements |= self._find_connected(publisher.missing_machines) - voters
+        retired = self._context.retired_disk_ids
+        replacements |= {
+            m for m in self._find_connected(self._retired_names) if m.disk_id not in retired
+        }
         if accepts_unknown_saves:
             for wait in self._discovery.catalog.adoption_waits.values():
                 replacements |= self._find_connected(wait.machine_names)
@@ -224,6 +246,7 @@ class Leader:
             case events.Received(connection_id, message) if connection_id in roster.workers:
                 self._receive_message(roster.workers[connection_id], message)
             case events.Received(connection_id, protocol.Hello() as hello):
+                context.term.evidence.add_coordinator_urls(hello.coordinator_urls)
                 roster.admit(connection_id, hello)
             case events.Received(connection_id):
                 context.actions.append(events.Close(connection_id))
@@ -352,6 +375,7 @@ class Leader:
     def _retire_machines(self, names: tuple[str, ...], accepts_unknown_saves: bool) -> None:
         context = self._context
         self._absent_voters.retire_disks(self._find_disk_ids(names, accepts_unknown_saves))
+        self._retired_names.update(names)
         context.log("retired", machines=list(names))
         self._connected_at_s = context.now_s
         for name in sorted(self._roster.machines.keys() & names):
@@ -365,6 +389,8 @@ class Leader:
         self._discovery.is_run_tentative = False
         record = publisher.published.record if publisher.published else None
         self._context.published_record = record
+        if record:  # the store and the run directory may be restored under this process
+            self._context.term.evidence.add_record(record, is_published=True)
         self._context.head_step = step = record.step if record else 0
         if self._state.recovery and self._state.recovery.has_started:
             self._rate.record_save(self._context.now_s, step)
@@ -439,13 +465,13 @@ class Leader:
         publisher = Publisher(
             context, self._roster, Head(history, head.memberships), run_id, catalog
         )
-        stopped_at_unix_s = head.history.record.stopped_at_unix_s if head.history else None
-        if stopped_at_unix_s is not None and self._state.stopped_at_unix_s is None:
-            # Only a stop that the store has lost is ordered by comparing clocks.
-            is_earlier = stopped_at_unix_s < context.term.process_started_at_unix_s
-            if not (is_earlier or stopped_at_unix_s in context.term.earlier_stops):
-                self._state.stopped_at_unix_s = stopped_at_unix_s
+        if self._state.stopped_at_unix_s is None:
+            record = head.history.record if head.history else None
+            self._state.stopped_at_unix_s = _find_binding_stop(context.term, record)
         self._absent_voters.apply_decision(publisher)
+        has_lease = self._discovery.decision.has_stored_record and not context.term.is_exclusive
+        if head.history and not (has_lease or context.run.expected_machines):
+            self._reads.await_reconnections()
         for machine in list(self._roster.machines.values()):
             if machine.id.disk_id in context.retired_disk_ids:
                 self._roster.refuse(machine, f"machine {machine.id.name} was retired")
@@ -532,6 +558,18 @@ class Leader:
             if worker not in self._notified_workers:
                 self._notified_workers.add(worker)
                 self._context.send(worker.connection_id, done)
+
+
+def _find_binding_stop(term: Term, head: CommitRecord | None) -> float | None:
+    """Return the time of a stop that this process did not start after."""
+    at_unix_s, epoch = (head.stopped_at_unix_s, head.epoch) if head else (None, 0)
+    relayed = term.evidence.relayed_stop
+    if relayed and (epoch <= relayed.epoch or at_unix_s == relayed.at_unix_s):
+        return relayed.at_unix_s
+    if at_unix_s is None or at_unix_s in term.earlier_stops:
+        return None
+    # Only a stop that neither the store nor its leader has delivered is ordered by clocks.
+    return at_unix_s if at_unix_s >= term.process_started_at_unix_s else None
 
 
 def _record_export(publisher: Publisher, event: events.ExportReported) -> None:

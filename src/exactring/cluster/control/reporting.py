@@ -154,6 +154,9 @@ def describe_state(term: TermState) -> tuple[State, str | None]:
         reason = describe_unread_witness(term.context)
         return "stopped" if term.is_stop_requested else "paused", reason
     if recovery.is_complete:
+        is_last = publisher.latest and publisher.latest.record.step == term.context.last_step
+        if is_last and term.unconfirmed and not term.is_stop_requested:
+            return "paused", "the last step is saved"
         if term.published and term.published.record.step == term.context.run.job.steps:
             return "finished", None
         reason = "a stop was requested" if term.is_stop_requested else "until_step was reached"

@@ -1,5 +1,6 @@
 """What the status adds to its reason, because the state alone would look healthier than it is."""
 
+from exactring.cluster.consensus.other_stores import find_witness_location
 from exactring.cluster.consensus.stable_voters import MIN_STABLE_COUNT, REQUIRED_STABLE_COUNT
 from exactring.cluster.control.commit.discovery import EXPECTED_MACHINE_WAIT
 from exactring.cluster.control.commit.voters import list_stable_machines
@@ -30,12 +31,19 @@ def add_warnings(term: TermState, state: State, reason: str | None) -> str | Non
 def describe_unconfirmed_voters(term: TermState) -> str | None:
     if not (groups := term.unconfirmed):
         return None
-    names = sorted({member.name for group in groups for member in group.members})
+    members = sorted({member for group in groups for member in group.members})
+    for member in members:
+        if location := find_witness_location(member):
+            return (
+                f"saved_step is withheld, because an earlier coordinator with --retire-after would "
+                f"not learn of this one. Restart this one with {location}, or declare that gone "
+                f"with `exactring retire --accept-unknown-saves RUN {member.name}`"
+            )
+    names = sorted({member.name for member in members})
     option = " --accept-unknown-saves" if any(item.has_unknown_saves for item in groups) else ""
     return (
-        f"saved_step is withheld until the job's last step, because the disks of "
-        f"{format_names(names)} may know later steps of another coordinator. Start them, or "
-        f"declare them gone with `exactring retire{option}`"
+        f"saved_step is withheld, because the disks of {format_names(names)} may know later steps "
+        f"of another coordinator. Start them, or declare them gone with `exactring retire{option}`"
     )
 
 

@@ -18,6 +18,8 @@ from exactring.cluster.control.memory_checks import compute_files_checksum
 from exactring.cluster.coordinator.blobs import CoordinatorBlobs
 from exactring.cluster.coordinator.command_log import CommandLog
 from exactring.cluster.coordinator.driver import LeaderDriver, compute_disk_timeout_s
+from exactring.cluster.coordinator.followed_record import FollowedRecord
+from exactring.cluster.coordinator.forwarding import Forwarder
 from exactring.cluster.coordinator.internal_errors import (
     DamagedCodeHandler,
     DamagedProcessError,
@@ -25,6 +27,7 @@ from exactring.cluster.coordinator.internal_errors import (
 )
 from exactring.cluster.coordinator.job_guard import JobGuard
 from exactring.cluster.coordinator.leader_probe import LeaderProbe
+from exactring.cluster.coordinator.other_coordinators import OtherCoordinators
 from exactring.cluster.coordinator.retirement import RetirementTimer
 from exactring.cluster.coordinator.storage import CoordinatorStorage, EventLog
 from exactring.cluster.coordinator.validator import Validator
@@ -53,6 +56,8 @@ class Candidate:
         event_log: EventLog,
         guard: JobGuard,
         probe: LeaderProbe,
+        *,
+        forwarder: Forwarder,
     ) -> None:
         self.problem: str | None = None  # why the last poll or the start of a term failed
         self.has_polled = asyncio.Event()
@@ -67,6 +72,9 @@ class Candidate:
         retire_after_s = settings.run.options.retire_after_s
         self._retirement_timer = RetirementTimer(retire_after_s) if retire_after_s else None
         self._witnesses = WitnessReader(settings)
+        self.evidence = evidence = self._witnesses.evidence
+        self.others = OtherCoordinators(settings.run, evidence, forwarder, storage.store.url)
+        self._followed_record = FollowedRecord(settings, storage, evidence)
         self._may_lead_at_s = 0.0
         self._crash_count = self._stall_count = 0
         self._highest_step = -1  # that an ended term has published
@@ -99,7 +107,7 @@ class Candidate:
 
     async def run(self) -> NoReturn:
         logging.root.addHandler(handler := DamagedCodeHandler())
-        reading = asyncio.create_task(self._witnesses.serve_requests(self._get_leader))
+        reading = asyncio.create_task(self._read_witnesses())
         try:
             while True:
                 if reading.done():
@@ -112,6 +120,12 @@ class Candidate:
             logging.root.removeHandler(handler)
             if self._driver is not None:
                 self._driver.end_term("the coordinator is exiting")
+
+    async def _read_witnesses(self) -> None:
+        await asyncio.gather(
+            self._witnesses.serve_requests(self._get_leader),
+            self.others.read_records(self._get_leader),
+        )
 
     def _get_leader(self) -> Leader | None:
         return self.driver.leader if self.driver else None
@@ -137,6 +151,8 @@ class Candidate:
                 await self.command_log.record_publication(store.term_id)
             if self._settings.store_url is not None:
                 await self.waiting_workers.exchange_reports(self.driver)
+            if self.leader_url:
+                await self._followed_record.copy_record()
             self._retire_overdue_machines()
         except StoreError as error:
             problem = str(error)
@@ -170,6 +186,7 @@ class Candidate:
             stored_epoch=await self._storage.read_epoch(),
             mirror=mirror,
             is_exclusive=self._settings.store_url is None,
+            coordination=self._witnesses.coordination,
             process_started_at_unix_s=self.command_log.started_at_unix_s,
             commands=await self.command_log.start_term(term_id),
             is_store_restored=self.command_log.is_store_restored,
@@ -192,6 +209,7 @@ class Candidate:
             self._settings,
             blobs=self.blobs,
             validator=self.validator,
+            witnesses=self._witnesses,
         )
 
     async def _open_mirror(self, record: CommitRecord | None) -> _DirectoryContent:
@@ -204,6 +222,7 @@ class Candidate:
                 raise ExactringError(
                     "the exclusions in memory are damaged; restart the coordinator"
                 )
+            await self._followed_record.load_record()
             mirror = await storage.open_mirror(checks_chain=self._crash_count > 0)
             known = record or (mirror.record if mirror else None)
             return mirror, known and await storage.call_disk(

@@ -50,6 +50,8 @@ class CommandLog:
         self._marked_voters: tuple[Membership, tuple[str, ...]] | None = None  # and retired disks
         if self._store_path:
             self._mark_restored_store(self._store_path)
+            if settings.store_url and settings.run.replay_id:  # the training's marker stays
+                self._directory /= f"replay-{settings.run.hash_settings()}"
             storage.record_listener = self._mark_voter_change
 
     @property
@@ -142,15 +144,20 @@ class CommandLog:
         await self._storage.call_store(lambda: delete_markers(self._directory, marker))
 
     def _mark_restored_store(self, path: Path) -> None:
-        """Delete the marker if a restore has replaced the store with one of the same voters.
+        """Replace the marker if a restore has replaced the store with one of the same voters.
 
         A write sets both ctime and mtime, but such a restore sets the backup's mtime. The first
-        write of the lease erases that difference.
+        write of the lease erases that difference. A store of an earlier release names no marker, so
+        only a marker file beside it keeps the verdict.
         """
         with suppress(OSError):  # a new directory has no store; the first poll reports other errors
             stat = path.stat()
             if stat.st_ctime - stat.st_mtime > MAX_CTIME_LAG_S:
-                delete_markers(self._directory, kept=None)
+                marker = None
+                with suppress(OSError):  # the disk may be full
+                    create_directory(self._directory)
+                    marker = create_marker(self._directory)
+                delete_markers(self._directory, kept=marker)
 
     async def _read_commands(self) -> Commands:
         stored, empty = await self._storage.read_commands(), self._no_commands

@@ -20,6 +20,7 @@ from exactring.cluster.coordinator.ledger_check import LedgerCheck
 from exactring.cluster.coordinator.publication_watchdog import PublicationWatchdog
 from exactring.cluster.coordinator.storage import RETRY_INTERVAL_S, CoordinatorStorage, EventLog
 from exactring.cluster.coordinator.validator import Validator
+from exactring.cluster.coordinator.witness_reader import WitnessReader
 from exactring.cluster.coordinator.worker_connection import WorkerConnection
 from exactring.cluster.protocol import (
     CoordinatorExiting,
@@ -65,6 +66,7 @@ class LeaderDriver:
         *,
         blobs: CoordinatorBlobs,
         validator: Validator,
+        witnesses: WitnessReader,
     ) -> None:
         self.leader = leader
         self.term_id = term_id
@@ -74,7 +76,8 @@ class LeaderDriver:
         self.record_count = 0
         self.write_problem: str | None = None  # why a failed write ended the term
         self._storage, self._blobs, self._validator = storage, blobs, validator
-        self._event_log = event_log
+        self._event_log, self._witnesses = event_log, witnesses
+        self._is_store_shared, self._step_count = bool(settings.store_url), settings.run.job.steps
         self._failure_timeout_s = settings.run.options.failure_timeout_s
         self._ids = itertools.count(1)
         self._connections: dict[int, WorkerConnection] = {}
@@ -153,6 +156,15 @@ class LeaderDriver:
         self._reads[request_id] = answer_read
         self.dispatch(events.ReadRequested(request_id))
         return await future
+
+    async def check_backup(self) -> bool:
+        """Return False if Leader.checks_backup, and another leader may have finished the job."""
+        if (publisher := self.leader.publisher) is None or not self.leader.checks_backup:
+            return True
+        has_finished = await self._witnesses.has_final_record(publisher.run_id)
+        if has_finished and publisher.latest and publisher.latest.record.step < self._step_count:
+            self.end_term("the backup has the last step of another leader")
+        return has_finished is False
 
     async def serve_worker(self, request: web.Request) -> web.WebSocketResponse:
         connection_id = next(self._ids)
@@ -297,6 +309,11 @@ class LeaderDriver:
     async def _check_lease(self) -> events.Event | None:
         """While the store is down, reads go unconfirmed until the lease expires."""
         holds_lease = partial(self._storage.store.holds_lease, self.term_id)
+        is_unfinished = await self.check_backup()
+        if not (is_unfinished and self._is_store_shared):
+            if not is_unfinished:  # the Leader asks again for as long as a read waits
+                await asyncio.sleep(RETRY_INTERVAL_S)
+            return events.LeaseChecked(is_held=is_unfinished)
         while True:
             with suppress(StoreError):
                 if await self._storage.call_store(holds_lease):

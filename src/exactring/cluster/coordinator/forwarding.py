@@ -52,6 +52,19 @@ class Forwarder:
         except (aiohttp.ClientError, OSError):
             return b""
 
+    async def deliver_content(self, url: str, content: bytes, timeout_s: float) -> bool:
+        """POST content. Return False if a process at url may be running, and has not answered."""
+        if self._session.closed:
+            return False
+        timeout = aiohttp.ClientTimeout(total=timeout_s)
+        try:
+            async with self._session.post(
+                url, data=content, allow_redirects=False, timeout=timeout
+            ) as response:
+                return response.status < web.HTTPInternalServerError.status_code
+        except (aiohttp.ClientError, OSError) as error:
+            return isinstance(error, OSError) and error.errno == errno.ECONNREFUSED
+
     async def probe_port(self, url: str) -> bool | None:
         """Return True if url answers, False if it refuses the connection, and otherwise None."""
         try:

@@ -10,6 +10,7 @@ import msgspec
 from aiohttp import hdrs, web
 from aiohttp.typedefs import Handler
 
+from exactring.cluster.consensus.run_evidence import RelayedStop
 from exactring.cluster.control.events import (
     TICK_INTERVAL_S,
     ExportReported,
@@ -23,6 +24,7 @@ from exactring.cluster.coordinator.driver import LeaderDriver, TermEndedError
 from exactring.cluster.coordinator.file_routes import LeaderHandler, build_file_routes
 from exactring.cluster.coordinator.forwarding import FORWARDED_HEADER, Forwarder
 from exactring.cluster.coordinator.job_guard import REVISION_PATH, Revision
+from exactring.cluster.coordinator.other_coordinators import RELAYED_STOP_PATH
 from exactring.cluster.coordinator.retirement import retire_machines
 from exactring.cluster.coordinator.storage import EventLog
 from exactring.cluster.protocol import STALLED_HEADER, WAITING_HEADER, WORKER_PATH
@@ -75,6 +77,7 @@ class HttpApi:
                 *build_file_routes(self._candidate.blobs, route),
                 web.get("/v1/own-events", self._get_own_events),
                 web.post("/v1/stop", route(self._post_stop)),
+                web.post(RELAYED_STOP_PATH, self._post_relayed_stop),
                 web.post("/v1/retire", route(self._post_retire)),
                 web.post("/v1/pin", route(_post_pin)),
                 web.post("/v1/exported", route(_post_exported)),
@@ -143,12 +146,35 @@ class HttpApi:
         sequence = leader.publisher.proposed_sequence if leader.publisher else 0
         await _store_command(self._candidate.command_log.record_stop(driver.term_id, at_unix_s))
         driver.dispatch(StopRequested(at_unix_s))
+        stop = leader.current_stop
+        silent_urls = await self._candidate.others.relay_stop(stop) if stop else []
         await _wait_until(lambda: driver.is_done or driver.has_ended, deadline_s)
+        record = leader.published.record if leader.published else None
+        is_stored = self._settings.store_url or (record and record.stopped_at_unix_s is not None)
+        if silent_urls and not is_stored and leader.get_status(False).state == "stopped":
+            raise web.HTTPServiceUnavailable(
+                text="this coordinator has stopped, but neither the voters nor the coordinator at "
+                f"{', '.join(silent_urls)} have the stop; repeat it, or end that coordinator"
+            )
         # The workers and this process may be exiting, so a read could no longer be confirmed.
         # A record that all voters stored after the request arrived is a confirmation too.
-        if leader.is_done and leader.published and leader.published.record.sequence > sequence:
-            return _respond_with_json(driver.get_status(True, answers_stop=True))
+        if leader.is_done and record and record.sequence > sequence:
+            is_confirmed = await driver.check_backup()
+            return _respond_with_json(driver.get_status(is_confirmed, answers_stop=True))
         return _respond_with_json(await _read_status(driver, answers_stop=True))
+
+    async def _post_relayed_stop(self, request: web.Request) -> web.Response:
+        """Without a head, the stop applies only if no later term turns out to have resumed it."""
+        if request.headers.get(FORWARDED_HEADER) != self._settings_hash:
+            raise web.HTTPConflict(text="this coordinator has another job")
+        try:
+            stop = msgspec.json.decode(await request.read(), type=RelayedStop)
+        except DECODE_ERRORS as error:
+            raise web.HTTPBadRequest(text=f"invalid relayed stop: {error}") from error
+        self._candidate.evidence.relayed_stop, driver = stop, self._candidate.driver
+        if driver and driver.leader.publisher and driver.leader.current_stop is None:
+            driver.dispatch(StopRequested(stop.at_unix_s))
+        return web.Response()
 
     async def _post_retire(self, request: web.Request, driver: LeaderDriver) -> web.Response:
         try:

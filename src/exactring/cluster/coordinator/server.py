@@ -41,6 +41,7 @@ from exactring.cluster.store.sqlite import SqliteBackend
 from exactring.cluster.store.store_url import open_backend
 from exactring.errors import IncompleteCopyError, InputError
 from exactring.job.hashes import hash_job
+from exactring.object_store import is_present
 from exactring.object_store.transient_errors import reclassify_disk_faults
 from exactring.storage.commit_record import History
 from exactring.storage.directories.run_directory import (
@@ -95,7 +96,7 @@ def open_coordinator(
     directory, credentials = settings.run_directory.absolute(), settings.credentials
     check_listen_host(settings.host, credentials)
     check_run_settings(settings.run)
-    if (directory / COORDINATOR_DIRECTORY / "history").exists():
+    if is_present(directory / COORDINATOR_DIRECTORY / "history"):
         raise InputError(f"{directory} is a run directory of `train`, not of `coordinator`")
     raise_open_file_limit()
     with ExitStack() as stack:
@@ -147,7 +148,7 @@ async def _serve_requests(
     forwarder = Forwarder(settings)
     guard = JobGuard(settings, storage, forwarder)
     probe = LeaderProbe(storage.store, forwarder)
-    candidate = Candidate(settings, storage, event_log, guard, probe)
+    candidate = Candidate(settings, storage, event_log, guard, probe, forwarder=forwarder)
     application = HttpApi(settings, candidate, forwarder, event_log).build_application()
     runner = web.AppRunner(application, access_log=None, shutdown_timeout=SHUTDOWN_TIMEOUT_S)
     async with AsyncExitStack() as stack:
@@ -172,7 +173,8 @@ async def _serve_requests(
         if settings.output is not None and settings.output.is_written:
             tasks.append(asyncio.create_task(_require_workers(settings.run, candidate)))
         elif settings.output is not None:
-            tasks.append(asyncio.create_task(exporter.wait_for_earlier_bundle(settings.output)))
+            bundle = exporter.wait_for_earlier_bundle(settings.output, lambda: candidate.driver)
+            tasks.append(asyncio.create_task(bundle))
         if (
             settings.exit_when_done
             and settings.run.replay_id
@@ -290,14 +292,11 @@ async def _require_workers(run: RunSettings, candidate: Candidate) -> NoReturn:
     """The bundle is written, so the workers may have exited permanently. Raise if none connects."""
     timeout_s = WORKER_TIMEOUT_FACTOR * run.options.failure_timeout_s
     deadline_s, is_foreign = time.monotonic() + timeout_s, _build_foreign_test(run, None)
-    while time.monotonic() < deadline_s:
+    while (start_s := time.monotonic()) < deadline_s:
         await asyncio.sleep(TICK_INTERVAL_S)
-        driver = candidate.driver
-        if (
-            driver is None
-            or driver.done_delivery.has_available_worker(is_foreign)
-            or driver.is_done
-        ):
+        if (driver := candidate.driver) is None:  # a leader without workers resigns every 3T
+            deadline_s += time.monotonic() - start_s
+        elif driver.done_delivery.has_available_worker(is_foreign) or driver.is_done:
             deadline_s = time.monotonic() + timeout_s
     raise IncompleteCopyError(
         f"--output has the bundle, but --backup {run.options.backup_path} is incomplete or "
@@ -341,6 +340,7 @@ async def _wait_for_stop(candidate: Candidate, stop_signals: list[int]) -> Statu
             if driver.is_done and not candidate.validator.is_pending(driver.leader):
                 # The workers of a shutdown may be gone, but then the last save confirms the head.
                 has_saved = was_confirmed and driver.record_count > record_count
+                has_saved = has_saved and await driver.check_backup()
                 return driver.get_status(has_saved or await _confirm_head(driver))
             await asyncio.sleep(TICK_INTERVAL_S)
     reason = "the coordinator exited without a final save"

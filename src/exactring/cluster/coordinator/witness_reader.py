@@ -3,6 +3,7 @@
 import asyncio
 import time
 from collections.abc import Callable
+from concurrent.futures import Future
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
@@ -18,7 +19,7 @@ from exactring.errors import ExactringError, InputError, MismatchError
 from exactring.object_store.client import PreconditionError
 from exactring.storage.backups.store import BackupStore
 from exactring.storage.backups.voter_records import VoterRecords
-from exactring.storage.commit_record import CommitRecord, History
+from exactring.storage.commit_record import CommitRecord, Coordination, History
 from exactring.system.background import start_daemon_call
 from exactring.system.files import find_file, hash_file
 
@@ -44,6 +45,24 @@ class WitnessReader:
             and run.resumed_backup == self._backup_path,
             has_output=self._output_path is not None,
         )
+        self.coordination = Coordination(
+            backup_path=str(self._backup_path) if self._backup_path else None,
+            store_url=settings.store_url,
+            has_retire_after=run.options.retire_after_s is not None,
+        )
+        self._final_read: Future[bool] | None = None
+
+    async def has_final_record(self, run_id: str) -> bool | None:
+        """Return None if the backup does not answer. A blocked read is not repeated beside it."""
+        assert self._backup_path is not None
+        with suppress(OSError, ExactringError):
+            async with asyncio.timeout(FIRST_READ_TIMEOUT_S):
+                while self._final_read and not self._final_read.done():
+                    await asyncio.sleep(TICK_INTERVAL_S / 10)
+                read = partial(VoterRecords(self._backup_path).has_final_record, run_id)
+                self._final_read = start_daemon_call(read, "witness")
+                return await asyncio.wrap_future(self._final_read)
+        return None
 
     async def start_term(self) -> RunEvidence:
         evidence, deadline_s = self.evidence, time.monotonic() + FIRST_READ_TIMEOUT_S
@@ -53,7 +72,7 @@ class WitnessReader:
         return evidence
 
     async def serve_requests(self, get_leader: Callable[[], Leader | None]) -> None:
-        calls = [self._check_output(self._output_path)] if self._output_path else []
+        calls = [self._check_output(self._output_path, get_leader)] if self._output_path else []
         if path := self._backup_path:
             calls += self._serve_records(path, get_leader), self._serve_history(path)
         if self._job_path:
@@ -77,12 +96,14 @@ class WitnessReader:
             "published that edit; repeat the command"
         )
 
-    async def _check_output(self, directory: Path) -> None:
+    async def _check_output(self, directory: Path, get_leader: Callable[[], Leader | None]) -> None:
         """A bundle stays unknown. A leader that waits for it exits, so the next start checks it."""
-        evidence, has_bundle = self.evidence, False
-        while not (has_bundle and evidence.is_awaited):
+        evidence, has_bundle, due_at_s = self.evidence, False, 0.0
+        while not (has_bundle and (evidence.is_awaited or self._has_rival(get_leader()))):
             await asyncio.sleep(TICK_INTERVAL_S)
-            if evidence.is_output_unknown and not has_bundle:
+            is_due = time.monotonic() >= due_at_s and self._has_rival(get_leader())
+            if (evidence.is_output_unknown or is_due) and not has_bundle:
+                due_at_s = time.monotonic() + RETRY_INTERVAL_S
                 try:
                     has_bundle = await _call_in_thread(partial(_has_bundle, directory))
                 except (OSError, ExactringError):
@@ -90,6 +111,13 @@ class WitnessReader:
                 else:
                     evidence.is_output_unknown = evidence.has_bundle = has_bundle
         raise ExactringError(f"--output {directory} now has a bundle; repeat the command")
+
+    def _has_rival(self, leader: Leader | None) -> bool:
+        """Return whether an earlier store may finish the job first, without a backup to say so."""
+        if leader is None or leader.published is None or self._backup_path:
+            return False
+        record = leader.published.record
+        return record.coordination.has_earlier_store and record.step < self._run.job.steps
 
     async def _serve_records(self, path: Path, get_leader: Callable[[], Leader | None]) -> None:
         """Also read every failure timeout while the leader lacks voters."""
@@ -132,14 +160,16 @@ class WitnessReader:
     def _read_records(self, path: Path, voter_record: CommitRecord | None) -> list[CommitRecord]:
         store, voter_records = BackupStore(path), VoterRecords(path)
         if voter_record:
+            is_witness = True
             try:
                 store.claim_directory(self._run.job, may_be_outdated=True)
             except PreconditionError:  # a leader has replaced a file meanwhile
                 raise
-            except InputError:  # no leader of this job writes to it, so it is no witness
-                pass
-            else:
-                voter_records.write_record(voter_record)
+            except InputError:  # it may have another revision of this job
+                is_witness = bool(self._read_records(path, None))
+            if is_witness:
+                is_final = voter_record.head_step == self._run.job.steps
+                voter_records.write_record(voter_record, is_final)
         records = *(item.record for item in store.read_manifests()), *voter_records.read_records()
         return [record for record in records if record.settings_hash == self._settings_hash]
 

@@ -84,7 +84,8 @@ class MachineState(Message, frozen=True, kw_only=True):
     settings_hash: Hash | None = None  # from the last Promise
     record: CommitRecord | None = None
     published: CommitRecord | None = None  # the newest record known to be published
-    retiring_record: CommitRecord | None = None  # from a Refusal; the machine lacks its ledger
+    # Published, but the machine lacks its ledger: from a Refusal, or from before a restore.
+    retiring_record: CommitRecord | None = None
     manifest_hashes: tuple[str, ...] = ()  # those of the record's manifests that are on the disk
     file_hashes: tuple[str, ...] = ()  # of its intact blobs
     partial_part_counts: dict[str, Natural] = {}  # by hash, of those that it is receiving

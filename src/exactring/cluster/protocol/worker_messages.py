@@ -41,6 +41,7 @@ class Hello(Message, frozen=True, kw_only=True):
     computes: bool
     ring_size: Natural  # of its last generation: tells a new leader how many workers to expect
     running: RunningGeneration | None = None
+    coordinator_urls: tuple[str, ...] = ()  # from worker 0 only, if it has several
 
 
 # What the training thread does. "peers", "publication" and "pages" are what it waits for.

@@ -9,6 +9,7 @@ from pathlib import Path
 
 from exactring.cluster.store.backend import StoreError
 from exactring.errors import ExactringError, InputError
+from exactring.object_store import is_directory, is_present, is_regular_file
 from exactring.system.files import create_directory, open_output
 
 LOCK_TIMEOUT_S = 1.0
@@ -49,7 +50,7 @@ class SqliteBackend:
     @contextmanager
     def _connect(self) -> Iterator[sqlite3.Connection]:
         try:
-            if not self._path.parent.is_dir():
+            if not is_directory(self._path.parent):
                 create_directory(self._path.parent)
             # SQLite gives its journal the permissions of the database. An existing database is
             # not opened here: closing it would drop the POSIX locks of this process.
@@ -109,11 +110,11 @@ def claim_store_file(path: Path) -> None:
     """
     marker = Path(f"{path}.exactring")
     with suppress(OSError):  # the back end reports it, and retries
-        if path.exists() and not path.is_file():
+        if is_present(path) and not is_regular_file(path):
             raise InputError(f"the store {path} is not a regular file")
-        if marker.exists():
+        if is_present(marker):
             return
-        if path.exists():
+        if is_present(path):
             with path.open("rb") as file:
                 page = file.read(_MAX_PAGE_BYTES)
             if page and _TABLE.encode() not in page and not _is_intact_database(path, page):

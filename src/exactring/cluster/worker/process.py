@@ -196,6 +196,7 @@ class _WorkerProcess:
 
     def _create_hello(self) -> protocol.Hello:
         settings, generation = self._resources.settings, self._training.generation
+        lists_urls = settings.worker_index == 0 and len(settings.coordinator_urls) > 1
         return protocol.Hello(
             version=VERSION,
             machine=self._machine,
@@ -210,6 +211,7 @@ class _WorkerProcess:
             computes=settings.computes,
             ring_size=len(generation.plan.members) if generation else 0,
             running=generation.describe() if generation else None,
+            coordinator_urls=settings.coordinator_urls if lists_urls else (),
         )
 
     def _open_session(self, send: Send) -> Receive:

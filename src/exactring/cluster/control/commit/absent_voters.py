@@ -2,11 +2,13 @@
 
 from collections.abc import Collection
 
-from exactring.cluster.consensus import quorum, skipped_voters
+from msgspec.structs import replace
+
+from exactring.cluster.consensus import other_stores, quorum, skipped_voters
 from exactring.cluster.control.commit.publisher import Publisher
 from exactring.cluster.control.roster import Machine
 from exactring.cluster.control.term_state import TermState
-from exactring.storage.commit_record import CommitRecord, Membership
+from exactring.storage.commit_record import CommitRecord, Coordination, MachineId, Membership
 
 
 class AbsentVoters:
@@ -24,7 +26,12 @@ class AbsentVoters:
         context.skipped_disk_ids, context.has_head = set(decision.skipped_disk_ids), True
         self._discovery.overdue_disk_ids = set()
         self._evidence.release_backup_history()
-        if decision.needs_voter_record or decision.unconfirmed:
+        if publisher.latest is None:
+            return
+        coordination = self._update_coordination(publisher, record := publisher.latest.record)
+        is_edit = all(item.job_hashes != record.job_hashes for item in decision.published)
+        needs_record = decision.needs_voter_record or (is_edit and coordination.checks_backup)
+        if needs_record or decision.unconfirmed:
             publisher.backup_fence.require_record()
 
     def retire_disks(self, disk_ids: Collection[str]) -> None:
@@ -44,8 +51,51 @@ class AbsentVoters:
             self._skip_voters(publisher, publisher.latest.record)
         else:
             self._has_requested_backup, self._discovery.overdue_disk_ids = False, set()
+        self._update_coordination(publisher, publisher.latest.record)
         if publisher.latest.record.unconfirmed:
             self._confirm_voters(publisher, publisher.latest.record)
+
+    def _update_coordination(self, publisher: Publisher, record: CommitRecord) -> Coordination:
+        own, decision = self._context.term.coordination, self._discovery.decision
+        earlier, job_hash = record.coordination, None
+        if record.unconfirmed:
+            shown = (item for item in self._list_publications(publisher) if not item.unconfirmed)
+            last = max(shown, key=lambda item: item.order, default=None)
+            job_hash = earlier.confirmed_job_hash or (last.job_hashes[-1] if last else None)
+        is_takeover = bool(decision.published) and not decision.has_stored_record
+        self._evidence.add_coordinator_urls(earlier.urls)
+        replaced = earlier.replaced_run_ids
+        if record.is_first and not self._list_publications(publisher):
+            run_ids = {item.run_id for item in self._evidence.list_backup_records()}
+            replaced = tuple(sorted(run_ids - {record.run_id}))
+        coordination = replace(
+            own,
+            has_retire_after=own.has_retire_after or earlier.has_retire_after,
+            has_earlier_store=is_takeover or earlier.has_earlier_store,
+            urls=tuple(sorted(self._evidence.coordinator_urls)),
+            replaced_run_ids=replaced,
+            confirmed_job_hash=job_hash,
+        )
+        if coordination != earlier:
+            publisher.update_record(coordination=coordination)
+        return coordination
+
+    def _list_publications(self, publisher: Publisher) -> list[CommitRecord]:
+        own = [publisher.published.record] if publisher.published else []
+        return [*self._discovery.decision.published, *own]
+
+    def _list_backup_records(self, record: CommitRecord) -> list[CommitRecord]:
+        return [r for r in self._evidence.list_backup_records() if r.run_id == record.run_id]
+
+    def _list_witnesses(self, record: CommitRecord) -> set[MachineId]:
+        own = self._context.term.coordination
+        return other_stores.list_own_witnesses(own, self._list_backup_records(record))
+
+    def _has_finished(self) -> bool:
+        """Return whether readers may have seen the job's last step."""
+        published = self._state.published
+        is_final = published is not None and published.record.step >= self._context.last_step
+        return is_final or self._discovery.decision.is_final
 
     def _skip_voters(self, publisher: Publisher, record: CommitRecord) -> None:
         context, evidence = self._context, self._evidence
@@ -64,8 +114,8 @@ class AbsentVoters:
         # This leader knows its own proposals, and had a quorum of all records before its epoch.
         order = context.epoch, publisher.proposed_sequence
         order = skipped_voters.get_confirmed_order(record) if record.unconfirmed else order
-        head = publisher.published.record if publisher.published else record
-        is_final = head.head_step >= context.last_step
+        last = max(self._list_publications(publisher), key=lambda item: item.order, default=record)
+        is_final = self._has_finished()
         added: skipped_voters.Unconfirmed = ()
         for members in () if is_final or context.run.expected_machines else blocked:
             added += skipped_voters.find_unconfirmed_voters(
@@ -75,8 +125,9 @@ class AbsentVoters:
                 order=order,
                 has_stored_record=True,
                 is_store_shared=not context.term.is_exclusive,
-                has_backup_record=any(
-                    r.run_id == record.run_id for r in evidence.list_backup_records()
+                has_backup_record=bool(self._list_backup_records(record)),
+                is_skip_announced=other_stores.is_skip_announced(
+                    last, self._list_witnesses(record)
                 ),
             )
         if added and not self._has_requested_backup:  # it may have been empty at the last read
@@ -103,7 +154,10 @@ class AbsentVoters:
             for member in sorted(members)
             if (machine := roster.find_machine(member)) and machine.id.disk_id == member.disk_id
         ]
-        groups = record.unconfirmed
+        promised = self._discovery.promised_disk_ids
+        groups = skipped_voters.require_all_voters(record.unconfirmed, promised)
+        if groups != record.unconfirmed:  # before a record of this term hides their promises
+            publisher.discard_proposal()
         for stored in (machine.state.record for machine in machines if machine.state):
             is_other = stored and stored.unconfirmed and stored.epoch != context.epoch
             if stored and is_other and stored not in self._followed_records:
@@ -117,8 +171,14 @@ class AbsentVoters:
             if roster.has_promised(machine)
             if machine.published_order[0] == context.epoch and _has_withheld_record(machine)
         }
+        heard.update(witness.disk_id for witness in self._list_witnesses(record))
         groups = skipped_voters.remove_voters(groups, heard, context.retired_disk_ids)
-        if record.head_step >= context.last_step:
+        if record.head_step >= context.last_step and other_stores.may_finish(
+            replace(record, unconfirmed=groups),
+            (r for r in self._evidence.list_publications() if r.run_id == record.run_id),
+            self._list_backup_records(record),
+            is_store_shared=not context.term.is_exclusive,
+        ):
             groups = ()
         if groups != record.unconfirmed:
             publisher.update_record(unconfirmed=groups)
@@ -126,8 +186,7 @@ class AbsentVoters:
             self._discovery.confirmed_order = None
 
     def _change_quorums(self, publisher: Publisher) -> None:
-        published = publisher.published
-        if not (published and published.record.head_step >= self._context.last_step):
+        if not self._has_finished():
             publisher.backup_fence.require_record()
         publisher.discard_proposal()
 

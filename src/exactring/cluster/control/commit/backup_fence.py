@@ -7,7 +7,6 @@ record to the backup, and then reads the backup. Of two such leaders, at least o
 import math
 
 from exactring.cluster.consensus.skipped_voters import get_confirmed_order
-from exactring.cluster.control.commit.discovery import MIN_SECOND_READ_WAIT_S
 from exactring.cluster.control.context import Context
 from exactring.cluster.control.events import Resign
 from exactring.storage.commit_record import CommitRecord, History, Membership
@@ -17,13 +16,14 @@ class BackupFence:
     def __init__(self, context: Context, run_id: str, head: History | None) -> None:
         self._context, self._evidence, self._run_id = context, context.term.evidence, run_id
         self._head_order = get_confirmed_order(head.record) if head else (0, 0)
-        self._known_records = self._evidence.list_backup_records()
+        self._head_step = head.record.head_step if head else 0
+        self._known_records = self._evidence.list_external_records()
         self._own_memberships: set[Membership] = set()
-        records = (record for record in self._known_records if record.run_id == run_id)
+        records = (r for r in self._evidence.list_backup_records() if r.run_id == run_id)
         self._recorded = max(records, key=lambda record: record.order, default=None)
         self._is_required = self._is_write_requested = False
         self._requested_order: tuple[int, int] | None = None
-        self._requested_at_s = self._reads_due_at_s = math.inf
+        self._requested_at_s = math.inf
         self._is_new_run = head is None
 
     @property
@@ -58,15 +58,15 @@ class BackupFence:
     def _may_begin_run(self) -> bool:
         """The first save may come long after the head, as while the job waits for workers."""
         context, evidence = self._context, self._evidence
-        if self._reads_due_at_s == math.inf:
-            self._reads_due_at_s = context.now_s + max(MIN_SECOND_READ_WAIT_S, context.timeout_s)
+        if self._requested_at_s == math.inf:
+            self._requested_at_s = context.now_s
             evidence.request_reads()
-        has_new_record = any(r not in self._known_records for r in evidence.list_backup_records())
+        has_new_record = any(r not in self._known_records for r in evidence.list_external_records())
         if evidence.has_bundle or has_new_record:
-            context.actions.append(Resign("--backup or --output has another run of this job"))
+            reason = "--backup, --output or a coordinator has another run of this job"
+            context.actions.append(Resign(reason))
             return False
-        is_unread = evidence.is_backup_unknown or evidence.is_output_unknown
-        self._is_new_run = is_unread and context.now_s < self._reads_due_at_s
+        self._is_new_run = evidence.has_unread_witness
         return not self._is_new_run
 
     def record_voters(self, published: CommitRecord) -> None:
@@ -75,18 +75,25 @@ class BackupFence:
         It then reveals a store and a voter's disk that are both restored from snapshots.
         """
         last = self._recorded
-        if last and (last.members, last.job_hashes) == (published.members, published.job_hashes):
+        if last and _describe_voters(last) == _describe_voters(published):
             return
         if self._evidence.has_backup and not (published.unconfirmed or self._is_required):
             self._recorded = published
             self._evidence.request_backup_read(published)
 
     def resign_if_replaced(self) -> bool:
-        """Resign and return True, if the backup has a new record of another leader."""
-        for record in self._evidence.list_backup_records():
+        """Resign and return True, if the backup or a coordinator has another leader's record."""
+        for record in self._evidence.list_external_records():
             is_own = record.epoch == self._context.epoch and record.members in self._own_memberships
-            is_later = record.run_id == self._run_id and record.order > self._head_order
-            if is_later and not is_own and record not in self._known_records:
-                self._context.actions.append(Resign("the backup has a record of another leader"))
+            is_later = record.order > self._head_order or record.head_step > self._head_step
+            is_successor = record.run_id == self._run_id and is_later and not is_own
+            is_resumed = self._run_id in record.coordination.replaced_run_ids
+            if (is_successor or is_resumed) and record not in self._known_records:
+                reason = "the backup or a coordinator has a record of another leader"
+                self._context.actions.append(Resign(reason))
                 return True
         return False
+
+
+def _describe_voters(record: CommitRecord) -> tuple[object, ...]:
+    return record.members, record.job_hashes, record.coordination

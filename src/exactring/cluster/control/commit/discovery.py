@@ -1,6 +1,5 @@
 """How a new leader finds the head: probe, collect promises from a quorum, load the history."""
 
-import math
 from collections.abc import Callable, Collection
 from dataclasses import dataclass
 
@@ -32,7 +31,6 @@ from exactring.storage.commit_record import (
 from exactring.storage.ledger.entry import find_broken_link
 from exactring.storage.retained_runs import expand_runs
 
-MIN_SECOND_READ_WAIT_S = 2.0  # after it, or a failure timeout, the term's first reads count
 # Durations, as multiples of the failure timeout.
 NEW_RUN_QUIET_PERIOD = 0.2
 EXPECTED_MACHINE_WAIT = 12
@@ -60,11 +58,14 @@ class Discovery:
             term.evidence.add_record(term.stored_record, is_published=True)
         self._unreadable_runs = term.evidence.unreadable_runs
         self.overdue_disk_ids: set[str] = set()  # by --retire-after
+        self.promised_disk_ids: set[str] = set()  # see Evidence
         self._recorded_epoch = term.stored_epoch
         self._is_recording_epoch = False
-        self._reads_due_at_s = math.inf  # of the second reads of the witnesses in this term
+        self._has_repeated_reads = False  # of the witnesses, in this term
         self.accepts_unknown_saves = False  # set by `retire`
         self._settings_hash = context.run.hash_settings()
+        for record in self._own_records:
+            term.evidence.add_coordinator_urls(record.coordination.urls)
         known = self._own_records or term.evidence.list_publications()
         self.run_id = known[0].run_id if known else None
         self.catalog = RunCatalog(context, roster)
@@ -106,12 +107,15 @@ class Discovery:
         is_unlisted = self.is_run_tentative and not self._list_continuable_runs()
         self.catalog.record_state(machine.id, state)
         self._add_evidence(state)
+        has_later_promise = state.record and state.promised_epoch > state.record.epoch
+        if has_later_promise and not self._roster.has_promised(machine):
+            self.promised_disk_ids.add(machine.id.disk_id)
         epoch = max(
             other_runs_epoch, 0 if self._roster.has_promised(machine) else state.promised_epoch
         )
         if context.has_head and machine.id.disk_id in context.retired_disk_ids:
             self._roster.refuse(machine, f"machine {machine.id.name} was retired")
-        elif is_unlisted and self._list_continuable_runs() and not context.run.origin:
+        elif is_unlisted and self._list_continuable_runs() and context.origin_step is None:
             self._resign_for_run(machine)
         elif self.head and self._has_later_record(state):
             context.actions.append(Resign(f"{machine.id.name} has a record of another leader"))
@@ -121,14 +125,15 @@ class Discovery:
             context.epoch = 0
 
     def _add_evidence(self, state: MachineState) -> None:
-        context, origin = self._context, self._context.run.origin
+        context, origin_step = self._context, self._context.origin_step
         if self.head is None:
             self._evidence.listed_runs = self._list_continuable_runs()
         for record in filter(None, (state.published, state.retiring_record, state.record)):
             is_own = record.run_id == self.run_id and record.epoch == context.epoch and self.head
             # A resume does not depend on the machines of the run that its origin continues.
-            is_relevant = origin is None or record.head_step > origin.step
+            is_relevant = origin_step is None or record.head_step > origin_step
             if record.run_id == self.run_id and is_relevant and not is_own:
+                self._evidence.add_coordinator_urls(record.coordination.urls)
                 is_published = record in (state.published, state.retiring_record)
                 self._evidence.add_record(record, is_published)
 
@@ -175,7 +180,7 @@ class Discovery:
                 )
                 foreign_runs.switch_or_refuse(machine, state, published_run_id, refusal)
                 return
-            if not context.run.origin:  # a resume does not depend on the old run's machines
+            if context.origin_step is None:  # a resume does not depend on the old run's machines
                 self._reported_run_ids[machine.id.name] = record.run_id
         else:
             foreign_runs.switch_back(machine, state, published_run_id)
@@ -285,10 +290,9 @@ class Discovery:
         """Update newest; return its live memberships if machines are a read quorum of each."""
         self.decision = decision = choose_head(self._collect_evidence(machines))
         is_ready = decision.wait_reason is None and len(machines) >= 2
-        if is_ready and not decision.has_stored_record and self._reads_due_at_s == math.inf:
+        if is_ready and not decision.has_stored_record and not self._has_repeated_reads:
             # The machines may have come long after the first reads.
-            wait_s = max(MIN_SECOND_READ_WAIT_S, self._context.timeout_s)
-            self._reads_due_at_s = self._context.now_s + wait_s
+            self._has_repeated_reads = True
             self._evidence.request_reads()
             self.decision = decision = choose_head(self._collect_evidence(machines))
         self._evidence.is_awaited = decision.wait_reason == "unread_witness"
@@ -318,8 +322,7 @@ class Discovery:
 
     def _collect_evidence(self, machines: list[Machine]) -> Evidence:
         context, term, evidence = self._context, self._context.term, self._evidence
-        origin, stored = context.run.origin, term.stored_record
-        is_unread = evidence.is_backup_unknown or evidence.is_output_unknown
+        stored = term.stored_record
         listed = [run for run in self.catalog.runs if run.run_id == self.run_id]
         listed = listed if self.run_id else self._list_continuable_runs()
         return Evidence(
@@ -330,20 +333,20 @@ class Discovery:
             # The mirror may be from a term under another store, so it is only a witness.
             has_stored_record=stored is not None and not term.is_store_restored,
             is_store_outdated=stored is not None and stored.order == evidence.outdated_order,
-            is_store_shared=not term.is_exclusive,
+            coordination=term.coordination,
             recorded_epoch=self._recorded_epoch,
             reported_publications=evidence.list_publications(),
             reported_proposals=evidence.list_proposals(),
             backup_records=evidence.list_backup_records(),
-            has_unread_witness=evidence.has_bundle
-            or (is_unread and context.now_s < self._reads_due_at_s),
+            has_unread_witness=evidence.has_bundle or evidence.has_unread_witness,
             listed_run=listed[-1] if listed else None,
             deletions=tuple(self.catalog.deletions.items()),
             abandoned=self._abandoned,
             retired_disk_ids=context.retired_disk_ids,
             accepts_unknown_saves=self.accepts_unknown_saves,
             overdue_disk_ids=self.overdue_disk_ids,
-            origin_step=origin.step if origin else None,
+            promised_disk_ids=self.promised_disk_ids,
+            origin_step=context.origin_step,
             resumes_backup=evidence.resumes_backup,
             last_step=context.last_step,
             has_fixed_machines=bool(context.run.expected_machines),
@@ -389,6 +392,16 @@ class Discovery:
                 self.reason = (
                     f"{name} cannot read {', '.join(unknown_names)}, which may have a run of this "
                     "job. Repair or remove that directory"
+                )
+                return False
+        is_free = self.accepts_unknown_saves or self._context.origin_step is not None
+        for machine in () if is_free else machines:
+            state, name = machine.state, machine.id.name
+            if state and state.record is None and state.settings_hash == self._settings_hash:
+                self.reason = (
+                    f"{name} has joined a run of this job, but has no record of it. Start the "
+                    f"other machines of that run or, to begin a new one, give {name} an empty "
+                    "directory"
                 )
                 return False
         connected_count = len(self._roster.machines)
@@ -500,6 +513,8 @@ def get_resumed_run_id(context: Context) -> str:
 
 def describe_unread_witness(context: Context) -> str:
     evidence = context.term.evidence
+    if evidence.unread_urls and not (evidence.is_backup_unknown or evidence.is_output_unknown):
+        return f"asking {', '.join(sorted(evidence.unread_urls))} for a run of this job"
     if not evidence.is_backup_unknown:
         return "waiting for --output, which may have the bundle of this job"
     cause = f": {evidence.backup_problem}" if evidence.backup_problem else ""

@@ -1,5 +1,6 @@
 """Confirming, after a read has arrived, that no newer leader can have published anything."""
 
+import itertools
 from collections import deque
 from collections.abc import Collection
 from typing import NamedTuple
@@ -14,6 +15,9 @@ from exactring.storage.commit_record import MachineId, Membership
 # An unconfirmed read is answered without the head after the longer of these.
 MIN_READ_TIMEOUT_S = 0.7
 READ_TIMEOUT_FACTOR = 0.14  # failure timeouts
+# The shorter of these exceeds the delay between the attempts of a worker that waits for a leader.
+MAX_RECONNECTION_WAIT_S = 1.25
+RECONNECTION_WAIT_FACTOR = 0.25  # failure timeouts
 
 
 class _Read(NamedTuple):
@@ -31,13 +35,18 @@ class ReadConfirmer:
     def __init__(self, context: Context, roster: Roster) -> None:
         self._context, self._roster = context, roster
         self._reads: deque[_Read] = deque()
-        self._round_number = 0
+        self._round_number, self._first_round_at_s = 0, context.now_s
         self._confirmed_by: set[MachineId] = set()
         self.has_failed = False  # a read was not confirmed; the caller resets it
         # The lease shows that no newer leader shares the store, as if that were exclusive.
         self.relies_on_lease = False
         self._store_round_number: int | None = None  # of the check that is under way
         self._is_store_checked = False  # in this round
+
+    def await_reconnections(self) -> None:
+        """The store may be old and the quorum retired, which any running machine would reveal."""
+        wait_s = min(MAX_RECONNECTION_WAIT_S, RECONNECTION_WAIT_FACTOR * self._context.timeout_s)
+        self._first_round_at_s = self._context.started_at_s + wait_s
 
     def finish_store_check(self, is_held: bool) -> None:
         self._is_store_checked = is_held and self._store_round_number == self._round_number
@@ -46,7 +55,8 @@ class ReadConfirmer:
     def add_read(self, request_id: int) -> None:
         context = self._context
         timeout_s = max(MIN_READ_TIMEOUT_S, READ_TIMEOUT_FACTOR * context.timeout_s)
-        self._reads.append(_Read(request_id, self._round_number + 1, context.now_s + timeout_s))
+        deadline_s = max(context.now_s, self._first_round_at_s) + timeout_s
+        self._reads.append(_Read(request_id, self._round_number + 1, deadline_s))
 
     def receive(self, worker: Worker, confirmation: protocol.EpochConfirmation) -> None:
         context = self._context
@@ -60,13 +70,16 @@ class ReadConfirmer:
     def answer_reads(self, memberships: tuple[Membership, ...]) -> None:
         """Answer the reads that a quorum of each of memberships has confirmed, or never will."""
         context, reads = self._context, self._reads
-        if not reads:
+        if not reads or context.now_s < self._first_round_at_s:
             return
-        has_lease = context.term.is_exclusive or self._is_store_checked
+        published = context.published_record
+        checks_backup = published is not None and published.coordination.checks_backup
+        needs_check = checks_backup or not context.term.is_exclusive
+        has_lease = not needs_check or self._is_store_checked
         is_confirmed = has_lease and self._is_quorum(memberships, self._confirmed_by)
         while is_confirmed and reads and reads[0].round_number <= self._round_number:
             context.actions.append(AnswerRead(reads.popleft().request_id, True))
-        members = (member for membership in memberships for member in membership)
+        members = itertools.chain(*memberships)
         # Only its state shows whether a machine has promised a later epoch in another run.
         voters = {m.id: m for m in map(self._roster.find_machine, members) if m and m.state}
         reachable = voters.keys() | self._confirmed_by
@@ -79,7 +92,7 @@ class ReadConfirmer:
             self._is_store_checked, request = False, protocol.ConfirmEpoch(self._round_number)
             for machine in voters.values():
                 context.send(machine.choose_worker().connection_id, request)
-        needs_store = reads and not (context.term.is_exclusive or self._is_store_checked)
+        needs_store = reads and needs_check and not self._is_store_checked
         if needs_store and self._store_round_number is None:
             self._store_round_number = self._round_number
             context.actions.append(CheckLease())

@@ -1,0 +1,91 @@
+# Leaders with different stores
+
+## Problem
+
+[skipped-voters.md](skipped-voters.md) let a leader without proof finish the job, and let a backup or a lease count as proof. Both took something for granted about the *other* leader.
+
+- A leader F finished at step 1500 without its voters. They followed a leader L with another store, which then answered 100. If L had published an edit, the hashes differed.
+- L had run without the run's `--backup` or `--store`, so F found no trace of it, and published step 20 after 300.
+
+The known bugs KB1 to KB4 were filed as undecidable without `--backup`, but several processes had evidence that nobody read.
+
+## The rule
+
+A record announces what its store may later do alone (`Coordination`), and whoever takes over from it must honour that.
+
+| Part | Why |
+|---|---|
+| A backup or a lease is proof only if the last publication had `--retire-after`, and named that witness | Otherwise no successor was obliged to write there. |
+| A takeover without that witness withholds, also the last step | The witness is listed like a missing machine, so `retire --accept-unknown-saves` ends the wait, and no new command is needed. |
+| F writes its last record to the backup under a fixed name, and L looks for it in each round of reads | One request. Only a run with `--retire-after` and a takeover pays it. |
+| L writes an edit there before it publishes, and F finishes only the revision that readers have seen | Of the two, at least one sees the other. F's own edit is unsafe too: L may be past its `from_step`. |
+| Without a backup, F does not finish if a worker has listed a second coordinator | That is the set-up in which a mere partition gives two leaders. |
+
+## Options that we rejected
+
+| Option | Verdict |
+|---|---|
+| L holds a lease on the backup, and F waits for its end | A suspended machine's clock stops. The read for each round needs no clock. |
+| F never finishes without proof | An unattended job with the default store would need an operator after each loss of its machines. |
+| Every takeover without a backup withholds until the last step | It closes the last pair below. But the loss of `--run-dir`, which must lose nothing, would end the status, the ledger and the exports of a running job. |
+| F finishes, and shows no step | Its bundle is a publication too, and nobody could export without `--output`. |
+| L writes to the backup or store that the record names, although it was not given | The usual reason for leaving the option out is that it is down. |
+| A new leader delays its head until the workers have reconnected | Built first. It delayed each restart's first generation, which three tests of the failover time showed. Now only reads wait. |
+
+## The evidence that KB1 to KB4 had left unused
+
+| Who has it | Now |
+|---|---|
+| Another coordinator that the workers list | A leader asks it for its record before a takeover or a new run, and every T while it lacks voters. |
+| A follower | It reads the store's record every second, and keeps it in `--run-dir` at each change of voters. |
+| The leader's own memory, if its store and directory are restored under it | Its publications are evidence for its later terms. |
+| A worker's memory, if its disk is restored under it | It reports the record that the disk has forgotten. |
+| A machine that has joined the run, but has no record yet | It prevents a new run. |
+| A running machine that has not reconnected yet | Reads wait for the longest delay between a worker's attempts. |
+| The bundle at `--output`, while L runs | L looks for it twice a second after a takeover, and exits. |
+| The coordinator's copy of the history; a refusal that a retired machine has stored | Already used. |
+| The peers' lists, and the count of machines | Not used. They name machines that may be lost for good, so waiting for them fails the legal history of each pair. A running one connects by itself. |
+
+## What each wait costs
+
+None was timed; each lasts as long as its cause.
+
+| Situation | Before | Now |
+|---|---|---|
+| Reads in the first T/4, at most 1.25 s, of a term with the default or an empty store | Answered | Wait |
+| A takeover or a new run, while a listed coordinator is silent | Goes on | Waits 2 s, up to three times |
+| Each round of reads after a takeover, with `--retire-after` and `--backup` | Nothing | One request to the backup. `saved_step` is null if it takes over 0.7 s, and an edit waits for it |
+| A takeover without the `--backup` and `--store` of a run with `--retire-after` | Publishes | Trains, and withholds until a restart with the option, or `retire` |
+| Most voters' disks are replaced at once, with `--store` or `--backup` but without `--retire-after` | Publishes | Withholds until `retire` or the last step, as with the default store |
+| The last step without proof, with no backup, the default store and several listed coordinators; or with an edit | Finishes | Pauses until `retire` |
+
+## What remains
+
+All of it needs a run of which some coordinator has no `--backup`. A leader decides on the messages that it receives, and on its own memory and disk. In each pair these are the same, byte for byte, up to random ids.
+The first history is one that the manual promises to survive with an answer. In the second, the same answer moves the step back.
+
+In every second history, the machines and coordinators that know later steps are down or cut off until that answer. A timeout does not help, because they stay away for longer, and in the first history they do not exist or never return.
+Nothing can be left behind for the purpose either: what the later leader could write to is exactly what is lost, restored or away. Each process that was away from it has the same memory in both histories, and each that was with it is away now.
+
+| Case | Legal history | The other |
+|---|---|---|
+| A new run (KB4) | The job's first start: an empty store, and two empty machines. | Others have reached step 74, and are down. The store is lost, and two empty machines connect. |
+| An empty store, and retired voters (KB2) | Eight voters and the coordinator go down at step 20, and its disk is lost. The eight return. | The eight go down at step 20, and are retired. Others reach step 60 and go down, the store is lost, and the eight return. |
+| The same with one remaining voter | Three voters and the coordinator go down at step 20. Its disk and C's are lost. A, B and an empty C return. | A and B go down at step 20, and are retired. C and new machines reach step 60, and go down. The same two disks are lost. |
+| A snapshot of the store, and retired voters (KB1) | Eight voters and the coordinator crash at step 20. Six return to the intact store, and are a read quorum. | The store is snapshotted then. Those six stay down and are retired, and others reach step 60. All go down, the snapshot is restored, and the six return. |
+| Snapshots of the store and of a disk (KB3) | A, B, C and the coordinator crash at step 24, and B is destroyed. A and C return. | The store and A's disk are snapshotted then. A and B reach step 74 without C, and crash. Both snapshots are restored, and A and C return. |
+| Two voters, a lost store and a snapshot (KB3) | A, B and the coordinator crash at step 24, and its disk is lost. A and B return. | A's disk is snapshotted then. A and a new C reach step 74 without B, and crash. The store is lost, A is restored, and A and B return. |
+| An operator's `retire` | The coordinator and its voters crash at step 20. It restarts, and the operator retires the voters, which are lost. | In between, a coordinator with another directory has led them to step 60. With an empty store, the one voter that the operator retires is the only one that knew of an earlier retirement. |
+
+The last case has two leaders, each of which must answer in a history that it cannot tell from the bad one. The run has the default store, no backup, and workers with one URL.
+
+1. F's machines are lost at step 20. F gets new ones, and must finish the unattended job.
+2. F's directory is lost at step 20. L starts at the same URL, hears all voters, and must publish step 100, with an edit if its job file has one.
+3. F crashes at step 20. L runs as in 2, and then goes down with its voters. F returns, and sees history 1, so it finishes. F and its machines go down. L and its voters return, and see history 2 with a restart, so they answer 100.
+
+No message passes between the two sides in 3, so no protocol is safe in 3 and answers in both 1 and 2. The same holds if F has a backup or a shared store that L was not given, and the run has no `--retire-after`.
+
+Two parts of that case are not covered by this argument, and were not built:
+
+- With a shared `--output`, F could export before it shows the last step, and L could look for the bundle in each read. Now L may answer between F's last step and half a second after its export. The edit would remain, because L can write nothing there.
+- Workers that were restarted with another `--coordinator` and the same fixed port could be asked at their last addresses. Records have no addresses.

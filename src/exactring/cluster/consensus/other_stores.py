@@ -1,0 +1,77 @@
+"""What the leaders of different control stores owe each other (journal/skipped-voters.md).
+
+A record announces that its store may go on without the voters, and names the witness that it will
+ask first. A leader that takes over from that store must leave a trace in the same witness.
+"""
+
+from collections.abc import Collection, Iterable
+
+from exactring.storage.commit_record import (
+    CommitRecord,
+    Coordination,
+    MachineId,
+    UnconfirmedVoters,
+)
+
+# The status lists a missing witness like a machine, so that `retire` can declare it gone.
+BACKUP_NAME, STORE_NAME = "former-backup", "former-store"
+_WITNESS_PREFIX = "witness:"
+
+
+def list_witnesses(coordination: Coordination) -> list[MachineId]:
+    """The first is the one that a leader with these settings asks before it skips voters."""
+    locations = (BACKUP_NAME, coordination.backup_path), (STORE_NAME, coordination.store_url)
+    return [MachineId(name, _WITNESS_PREFIX + location) for name, location in locations if location]
+
+
+def list_own_witnesses(own: Coordination, backup_records: Iterable[CommitRecord]) -> set[MachineId]:
+    """backup_records, which are of the run, show other paths of the same backup."""
+    backups = (w for r in backup_records for w in list_witnesses(r.coordination))
+    return {*list_witnesses(own), *(witness for witness in backups if witness.name == BACKUP_NAME)}
+
+
+def find_witness_location(member: MachineId) -> str | None:
+    """Return None for a machine."""
+    is_witness = member.disk_id.startswith(_WITNESS_PREFIX)
+    return member.disk_id.removeprefix(_WITNESS_PREFIX) if is_witness else None
+
+
+def is_skip_announced(published: CommitRecord | None, witnesses: Collection[MachineId]) -> bool:
+    """Return whether each successor of published has had to write to one of witnesses."""
+    if published is None or not published.coordination.has_retire_after:
+        return False
+    return any(witness in witnesses for witness in list_witnesses(published.coordination)[:1])
+
+
+def find_missing_witnesses(
+    records: Iterable[CommitRecord], witnesses: Collection[MachineId], order: tuple[int, int]
+) -> tuple[UnconfirmedVoters, ...]:
+    """Return what a leader that takes over from the stores of records cannot write to."""
+    named = (list_witnesses(r.coordination) for r in records if r.coordination.has_retire_after)
+    missing = {items[0] for items in named if items and not any(w in witnesses for w in items)}
+    return tuple(UnconfirmedVoters(order, (witness,), 1, True) for witness in sorted(missing))
+
+
+def may_finish(
+    record: CommitRecord,
+    publications: Iterable[CommitRecord],
+    backup_records: Collection[CommitRecord],
+    is_store_shared: bool,
+) -> bool:
+    """Return whether readers may see the last step of record without its unconfirmed voters.
+
+    Those may follow another leader, which must then answer no earlier step, and no other hash.
+    publications and backup_records are all that is known of the run.
+    """
+    groups, coordination = record.unconfirmed, record.coordination
+    if any(find_witness_location(member) for group in groups for member in group.members):
+        return False
+    known = *publications, *backup_records
+    job_hashes = {item.job_hashes[-1] for item in known if not item.unconfirmed}
+    job_hashes.add(coordination.confirmed_job_hash or record.job_hashes[-1])
+    if record.job_hashes[-1] not in job_hashes or not job_hashes.issubset(record.job_hashes):
+        return False
+    if (last := max(backup_records, key=lambda item: item.order, default=None)) is None:
+        return is_store_shared or not coordination.urls
+    is_unchecked = last.coordination.has_earlier_store and not last.coordination.checks_backup
+    return not (is_unchecked and any(group.has_unknown_saves for group in groups))

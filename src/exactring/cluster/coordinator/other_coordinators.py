@@ -1,0 +1,68 @@
+"""What a coordinator learns from, and tells, the others that its workers list."""
+
+import asyncio
+import time
+from collections.abc import Callable
+from contextlib import suppress
+from typing import NoReturn
+
+import msgspec
+
+from exactring.cluster.consensus.run_evidence import RelayedStop, RunEvidence
+from exactring.cluster.control.events import TICK_INTERVAL_S
+from exactring.cluster.control.leader import Leader
+from exactring.cluster.coordinator.forwarding import Forwarder
+from exactring.cluster.coordinator.job_guard import REVISION_PATH, Revision
+from exactring.cluster.settings import RunSettings
+from exactring.job.hashes import hash_job
+from exactring.system.decoding import DECODE_ERRORS
+
+RELAYED_STOP_PATH = "/v1/relayed-stop"
+REQUEST_TIMEOUT_S = 2.0
+
+
+class OtherCoordinators:
+    def __init__(
+        self, run: RunSettings, evidence: RunEvidence, forwarder: Forwarder, own_url: str
+    ) -> None:
+        self._run, self._evidence, self._forwarder = run, evidence, forwarder
+        self._own_url = own_url
+        self._settings_hash, self._job_hash = run.hash_settings(), hash_job(run.job)
+
+    async def read_records(self, get_leader: Callable[[], Leader | None]) -> NoReturn:
+        """Read on request, and every failure timeout while the leader lacks voters."""
+        evidence, due_at_s = self._evidence, 0.0
+        while True:
+            await asyncio.sleep(TICK_INTERVAL_S)
+            if (leader := get_leader()) and leader.lacks_voters and time.monotonic() >= due_at_s:
+                urls = set(evidence.coordinator_urls)
+            elif not (urls := set(evidence.unread_urls)):
+                continue
+            await asyncio.gather(*map(self._read_record, urls - {self._own_url}))
+            evidence.unread_urls -= urls
+            due_at_s = time.monotonic() + self._run.options.failure_timeout_s
+
+    async def relay_stop(self, stop: RelayedStop) -> list[str]:
+        """Return the URLs at which a coordinator may be running that has not received stop."""
+        urls, content = (
+            sorted(self._evidence.coordinator_urls - {self._own_url}),
+            msgspec.json.encode(stop),
+        )
+        calls = (
+            self._forwarder.deliver_content(url + RELAYED_STOP_PATH, content, REQUEST_TIMEOUT_S)
+            for url in urls
+        )
+        results = await asyncio.gather(*calls)
+        return [url for url, is_settled in zip(urls, results, strict=True) if not is_settled]
+
+    async def _read_record(self, url: str) -> None:
+        with suppress(TimeoutError, *DECODE_ERRORS):
+            async with asyncio.timeout(REQUEST_TIMEOUT_S):
+                content = await self._forwarder.fetch(url + REVISION_PATH)
+            record = msgspec.json.decode(content, type=Revision).record
+            is_finished = record.step == self._run.job.steps
+            is_previous_job = is_finished and self._job_hash not in record.job_hashes
+            # A resume does not depend on the run that its origin continues.
+            is_ignored = is_previous_job or bool(self._run.expected_ledger)
+            if record.settings_hash == self._settings_hash and not is_ignored:
+                self._evidence.add_coordinator_record(record)

@@ -1,0 +1,135 @@
+"""Coordinators with different control stores learn of each other's runs, ends and stops."""
+
+import contextlib
+import signal
+
+import psutil
+import pytest
+
+from exactring.cluster.client import CoordinatorClient, UnavailableError
+from tests.support.commands import (
+    ENDLESS_STEP_COUNT,
+    kill_processes,
+    run_command,
+    start_coordinator,
+    start_machine,
+    wait_for_progress,
+    wait_for_status,
+    write_job_file,
+)
+from tests.support.ports import find_free_ports
+from tests.support.waiting import wait_until
+
+pytestmark = pytest.mark.slow
+TIMEOUT_S = 120
+
+
+class Site:
+    """Two coordinator URLs, and any machines."""
+
+    def __init__(self, directory, stack):
+        self._directory, self._stack, self._ports = directory, stack, find_free_ports(2)
+        self.urls = [f"http://127.0.0.1:{port}" for port in self._ports]
+        self.job = write_job_file(directory / "job.toml", ENDLESS_STEP_COUNT)
+
+    def start_coordinator(self, index, *options):
+        options = "--listen", f"127.0.0.1:{self._ports[index]}", "--failure-timeout", 2, *options
+        directory = self._directory / f"coordinator-{index}"
+        process, _ = start_coordinator(self._stack, self.job, directory, *options)
+        wait_for_status(self.urls[index], lambda _: True)
+        return process
+
+    def start_machines(self, names, *indices):
+        urls = ",".join(self.urls[index] for index in indices)
+        return [start_machine(self._stack, urls, self._directory / name) for name in names]
+
+
+@pytest.fixture
+def site(tmp_path):
+    with contextlib.ExitStack() as stack:
+        yield Site(tmp_path, stack)
+
+
+@contextlib.contextmanager
+def pause_processes(processes):
+    trees = [psutil.Process(item.pid) for item in processes]
+    trees += [child for root in trees for child in root.children(recursive=True)]
+    try:
+        for process in trees:
+            process.send_signal(signal.SIGSTOP)
+        yield
+    finally:
+        for process in trees:
+            with contextlib.suppress(psutil.NoSuchProcess):
+                process.send_signal(signal.SIGCONT)
+
+
+def wait_for_step_or_pause(url, missing_machines):
+    return wait_for_status(
+        url, lambda s: s.saved_step is not None or s.missing_machines == missing_machines
+    )
+
+
+def test_leader_shows_no_step_after_an_earlier_store_has_finished(tmp_path, site):
+    options = "--backup", tmp_path / "backup", "--retire-after", 2
+    site.job = write_job_file(tmp_path / "job.toml", 40)
+    machines = site.start_machines("ab", 0, 1)
+    for index, step in enumerate([5, 9]):
+        coordinator = site.start_coordinator(index, *options, "--until-step", step)
+        wait_for_status(site.urls[index], lambda status, step=step: status.backup_step == step)
+        kill_processes([coordinator] * (index == 0))
+    with pause_processes([coordinator, *machines]):
+        site.start_coordinator(0, *options)
+        site.start_machines("cd", 0)
+        assert wait_for_status(site.urls[0], lambda status: status.saved_step).saved_step == 40
+    status = wait_for_status(site.urls[1], lambda s: s.saved_step or "c" in s.missing_machines)
+    assert status.saved_step in (None, 40)
+
+
+def test_leader_after_a_takeover_exits_when_the_output_gets_a_bundle(tmp_path, site):
+    site.job, bundle = write_job_file(tmp_path / "job.toml", 12), tmp_path / "bundle"
+    site.start_machines("ab", 0, 1)
+    for index, step in enumerate([2, 5]):
+        coordinator = site.start_coordinator(index, "--until-step", step, "--output", bundle)
+        wait_for_status(site.urls[index], lambda status, step=step: status.saved_step == step)
+        kill_processes([coordinator] * (index == 0))
+    run_command("train", site.job, "--run-dir", tmp_path / "other")
+    run_command("export", tmp_path / "other", "--output", bundle)
+    assert coordinator.wait(TIMEOUT_S) == 1
+
+
+def test_empty_machines_begin_no_run_while_another_coordinator_has_one(site):
+    site.start_coordinator(0)
+    site.start_machines("ab", 0)
+    wait_for_progress(site.urls[0])
+    site.start_coordinator(1)
+    site.start_machines("cd", 1, 0)
+    assert wait_for_step_or_pause(site.urls[1], ("a", "b")).saved_step is None
+
+
+def test_follower_remembers_the_run_of_a_lost_store(tmp_path, site):
+    options = "--store", f"sqlite://{tmp_path / 'store' / 'file'}"
+    (tmp_path / "store").mkdir()
+    leader, machines = site.start_coordinator(0, *options), site.start_machines("ab", 0)
+    wait_for_progress(site.urls[0])
+    follower = site.start_coordinator(1, *options)
+    wait_until((tmp_path / "coordinator-1" / "followed-record.json").exists, TIMEOUT_S)
+    kill_processes([follower, leader, *machines])
+    (tmp_path / "store").rename(tmp_path / "lost")
+    (tmp_path / "store").mkdir()
+    site.start_coordinator(1, *options)
+    site.start_machines("cd", 1)
+    assert wait_for_step_or_pause(site.urls[1], ("a", "b")).saved_step is None
+
+
+def test_stop_without_a_voter_is_confirmed_only_by_the_other_coordinator(site):
+    first, machines = site.start_coordinator(0), site.start_machines("ab", 0, 1)
+    wait_for_progress(site.urls[0])
+    second = site.start_coordinator(1)
+    with pause_processes(machines):
+        wait_for_status(site.urls[0], lambda status: status.machine_count == 0)
+        with pause_processes([second]), pytest.raises(UnavailableError, match=site.urls[1]):
+            CoordinatorClient(site.urls[0], None).stop_job(TIMEOUT_S)
+        run_command("stop", site.urls[0])
+        kill_processes([first])
+    assert wait_for_status(site.urls[1], lambda s: s.state == "stopped" and s.saved_step)
