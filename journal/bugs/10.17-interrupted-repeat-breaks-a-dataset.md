@@ -8,4 +8,4 @@
 
 **Test.** `test_readers_see_the_earlier_or_the_new_package`.
 
-**Cost.** Each read of one of those five files also reads `checksums.json`. Earlier releases refuse a dataset in the interrupted state, as before. Above about 190 MiB of JSON files, the replacement is not atomic.
+**Cost.** Each read of one of those five files also reads `checksums.json`. Earlier releases refuse a dataset in the interrupted state, as before. At first that file had the size limit of one document, so above about 190 MiB of JSON files the replacement was not atomic. Its limit now fits all five.

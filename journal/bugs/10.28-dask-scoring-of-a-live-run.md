@@ -8,4 +8,4 @@
 
 **Test.** `tests/scoring/test_live_run_tasks.py`.
 
-**Cost.** The command holds one of the run's two pins. Without a reachable coordinator or a free pin, it fails as before.
+**Cost.** The command holds one of the run's two pins. A pin outlasts its reader by up to a minute, so at first the third command in a row failed; it now waits that long. The run's disks have room for two pins, so a third simultaneous reader still gets an error.

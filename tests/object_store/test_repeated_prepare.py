@@ -39,8 +39,13 @@ def read_state(output):
     return hash_package(package), read_dataset_lineage(output), exclusions
 
 
-@pytest.mark.parametrize("is_local", [False, True])
-def test_readers_see_the_earlier_or_the_new_package(server, tmp_path, monkeypatch, is_local):
+@pytest.mark.parametrize(("is_local", "is_large"), [(False, False), (True, False), (True, True)])
+def test_readers_see_the_earlier_or_the_new_package(
+    server, tmp_path, monkeypatch, is_local, is_large
+):
+    """With is_large, the files together exceed the size of one document."""
+    if is_large:
+        monkeypatch.setattr("exactring.datasets.package.MAX_DOCUMENT_BYTES", 100, raising=False)
     output = tmp_path / "dataset" if is_local else parse_path(f"s3://{BUCKET}/{tmp_path.name}")
     dataset_hash = prepare_variant(tmp_path, output, 0).dataset_hash
     states, replace_file = [read_state(output)], os.replace

@@ -21,7 +21,7 @@ from exactring.datasets.manifest import (
 )
 from exactring.datasets.regular_files import DATASET_CHECKSUMS_NAME as DATASET_CHECKSUMS_NAME
 from exactring.datasets.regular_files import (
-    MAX_DOCUMENT_BYTES,
+    MAX_CHECKSUMS_BYTES,
     REPLACEABLE_NAMES,
     InvalidFileError,
     read_regular_file,
@@ -122,7 +122,7 @@ def encode_update_checksums(directory: Path, staging: Path) -> bytes | None:
     means that no file changes, or that directory has no intact package.
     """
     try:
-        content = read_regular_file(directory / DATASET_CHECKSUMS_NAME)
+        content = read_regular_file(directory / DATASET_CHECKSUMS_NAME, MAX_CHECKSUMS_BYTES)
         checksums = msgspec.json.decode(content, type=_DatasetChecksums)
         if checksums.contents or checksums.files == _hash_checked_files(staging):
             return None
@@ -132,8 +132,7 @@ def encode_update_checksums(directory: Path, staging: Path) -> bytes | None:
         return None
     if any(hashlib.sha256(contents[name]).hexdigest() != checksums.files[name] for name in names):
         return None
-    content = msgspec.json.encode(msgspec.structs.replace(checksums, contents=contents))
-    return content if len(content) <= MAX_DOCUMENT_BYTES else None
+    return msgspec.json.encode(msgspec.structs.replace(checksums, contents=contents))
 
 
 def read_dataset_package(directory: Path, dataset_hash: str | None = None) -> Package:
@@ -218,7 +217,8 @@ def _hash_checked_files(directory: Path) -> dict[str, str]:
 def _read_checksums(directory: Path, manifest: Manifest) -> _DatasetChecksums | None:
     path = directory / DATASET_CHECKSUMS_NAME
     try:
-        return msgspec.json.decode(read_regular_file(path), type=_DatasetChecksums)
+        content = read_regular_file(path, MAX_CHECKSUMS_BYTES)
+        return msgspec.json.decode(content, type=_DatasetChecksums)
     except FileNotFoundError as error:
         if manifest.format_version <= _LAST_UNCHECKED_FORMAT_VERSION:
             return None

@@ -22,6 +22,8 @@ REPLACEABLE_NAMES = (
     *("lineage.json", "exclusions.json"),
     *("notation.json", "schema.json", "distributions.json"),
 )
+# It may have all of those files, in base64.
+MAX_CHECKSUMS_BYTES = 2 * len(REPLACEABLE_NAMES) * MAX_DOCUMENT_BYTES
 
 
 class _Update(msgspec.Struct):
@@ -84,7 +86,7 @@ def read_regular_file(
 def _read_earlier_contents(directory: Path) -> dict[str, bytes] | None:
     """read_dataset_package reports an invalid file."""
     with suppress(FileNotFoundError, NotADirectoryError, InvalidFileError, *DECODE_ERRORS):
-        content = read_regular_file(directory / DATASET_CHECKSUMS_NAME)
+        content = read_regular_file(directory / DATASET_CHECKSUMS_NAME, MAX_CHECKSUMS_BYTES)
         return msgspec.json.decode(content, type=_Update).contents
     return None
 
