@@ -8,10 +8,21 @@
 so there the lineage's counts must cover its excluded records.
 
 A rebuilt dataset's lineage used to drop `excluded_rows` and `excluded_filters`, and named blanked files like originals. It now keeps both options, and marks such a file `is_substitute`.
-A lineage that release 0.2.0 rebuilt equals a forged one of that release without exclusion options, so both get a warning; so does a substitute. Refusing them would break stored bundles.
 A day of an instant depends on the time zone database, so the excluded keys are read as a rebuild reads the included ones.
-Formats 2 and 3 get only the warning, which is a known issue: their stored exclusions can select fewer cells than the given ones did, so exit code 4 would refuse intact bundles. The fingerprint of a resumed `rebuild` now has the bundle's exclusions.
+The fingerprint of a resumed `rebuild` now has the bundle's exclusions.
 
-**Test.** `test_an_unrecorded_exclusion_is_a_mismatch` in tests/audit/test_unrecorded_input.py, for values, ranges and rows.
+**The first fix trusted the lineage.** It only warned if the lineage named release 0.2.0, a substitute, or format 2 or 3, and with a false file hash it believed the counts. A lender can write each of these claims.
+Now no claim excuses an excluded record whose row still has its cells (`blank_rows.py`), in any format and with or without the file's hash.
 
-**Cost.** `rebuild` matches the keys of the excluded rows a second time. Not timed.
+- A bundle whose dataset an earlier `rebuild` wrote may truly lack `--exclude-rows` or unread files. It equals a forged one, so one verdict must serve both. It is exit code 4, which is true of both: the recorded options do not give the dataset. The dataset is written first, so such a job still replays.
+- The frozen readers' stored values selected fewer cells than `prepare` had, which would have refused intact bundles. We ran the check after each `prepare` of the readers' exclusion tests, and 42 of about 660 datasets were refused: the check compared as reader 3 did, and without the included rows, which show whether a cell is rounded. Of about 1,900 random datasets with mixed notations, 3 more were refused. So both marks and date orders count, as in format 4.
+- Their rebuilt lineage now keeps the exclusion options too. Rows that commits up to e7e2432 stored as a printed NumPy array are parsed.
+
+**No fix exists for two cases**, in which a legal history gives the same bundle and the same files. Both exit with 0 and a warning.
+
+1. Up to commit 38c67b3, a lineage had only an exclusion's column and count. If no hidden record shares its cell in that column with an included one, then `--exclude-value COLUMN=...` with those cells gives exactly that bundle. The lineage then shows an exclusion on the column, and `rebuild` says that it was not checked. Equal cells within a chunk refute the claim. They are not compared across chunks, since a forger would name a column of identifiers anyway. NumPy's abbreviated print of over 500 ranges is alike.
+2. If each hidden record has a missing label, or a missing cell in the column of a recorded exclusion, the file is also the result of blanking those cells in an original that the exclusion selected. The lineage has only that original's hash, which nobody can refute.
+
+**Test.** In tests/audit/test_unrecorded_input.py: `test_an_unrecorded_exclusion_is_a_mismatch`, and `test_no_claim_excuses_an_unrecorded_exclusion` for formats 2 to 4. The two open cases are in test_known_audit_issues.py.
+
+**Cost.** `rebuild` matches the keys of the excluded rows a second time. Not timed. A record whose key was replaced by another plausible key no longer counts as erased; its cell must be blanked.

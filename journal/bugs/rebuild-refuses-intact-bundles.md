@@ -4,7 +4,7 @@
 
 **Cause.** `prepare` decides some notations from the excluded cells, and a rebuild only from the included ones. The check looked only at rows.
 
-**Fix.** An excluded row counts as selected if any decimal mark, date order or reading of flag letters selects it. Only the features' notation is compared, and only a contradiction is exit code 4. The files' ranges must cover all records. Other training files in `package.json` than in the lineage give a warning, because a run keeps its first package.
+**Fix.** An excluded row counts as selected if any decimal mark, date order or reading of flag letters selects it. Only the features' notation is compared, and only a contradiction is exit code 4. The files' ranges must cover all records. Other training files in `package.json` than in the lineage first gave a warning ([now exit code 4](forged-lineage-fields.md)).
 
 **Test.** `test_what_only_an_ignored_column_shows_is_no_mismatch` and the two tests around it, in tests/audit/test_unrecorded_input.py.
 

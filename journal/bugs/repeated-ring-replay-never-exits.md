@@ -8,4 +8,6 @@
 
 **Fix.** If a replay's leader has lacked its voters for two failure timeouts, and the control store has the replay's last step, it ends with that. A replay stores only steps that have matched, and none after its last. The result file would not do, since a kill may precede it, and a standby has its own.
 
-**Test.** `test_a_ring_replay_is_repeated_after_its_machines_have_exited`.
+A later independent test found the same pause after a mismatch. An overflow is in the record, so it ends the repetition too. A mismatch is not, because other machines may compute that step correctly; it is taken from the directory's result, if that is of this bundle and of the stored step.
+
+**Test.** `test_a_ring_replay_is_repeated_after_its_machines_have_exited` and `test_a_ring_replay_repeats_its_mismatch_after_its_machines_have_exited`.

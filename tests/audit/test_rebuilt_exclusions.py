@@ -70,13 +70,7 @@ def test_a_job_exclusion_that_never_happened_is_refused(tmp_path, selection):
     [
         ([], {}),
         (['values = ["L7"]'], {}),
-        pytest.param(
-            [],
-            {"format_version": 2},
-            marks=pytest.mark.xfail(
-                strict=True, raises=pytest.fail.Exception, reason="the item may be the job's"
-            ),
-        ),
+        ([], {"format_version": 2}),
     ],
 )
 def test_a_job_exclusion_does_not_prove_one_of_the_dataset(tmp_path, job_selections, fields):
@@ -89,6 +83,19 @@ def test_a_job_exclusion_does_not_prove_one_of_the_dataset(tmp_path, job_selecti
     api.prepare(source, tmp_path / "erased", label=options)
     claims = collect_claims(tmp_path / "erased", *job_selections)
     claim_exclusions(bundle, claims, tmp_path / "erased")
+    with pytest.raises(MismatchError, match="selects record 5, but only the job"):
+        rebuild_dataset(bundle, source, tmp_path / "rebuilt")
+
+
+def test_a_filter_of_reader_3_needs_an_item_that_is_not_the_jobs(tmp_path):
+    source = write_rows(tmp_path / "loans.csv", build_rows(0))
+    job_text, dialect = f'{JOB}{SECTION}values = ["L5"]', api.Dialect(reader_version=3)
+    bundle = build_bundle(tmp_path, source, job_text, dialect, keys=["id"])
+    edit_lineage(bundle, lambda lineage: lineage["exclusions"].pop("job_items"))
+    rebuild_dataset(bundle, source, tmp_path / "true")
+    assert not read_dataset_exclusions(tmp_path / "true").items
+    filters = [{"column": "id", "value_count": 1}]
+    edit_lineage(bundle, lambda x: x["dataset"]["options"].update(excluded_filters=filters))
     with pytest.raises(MismatchError, match="selects record 5, but only the job"):
         rebuild_dataset(bundle, source, tmp_path / "rebuilt")
 

@@ -9,13 +9,15 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
+from msgspec import UNSET
+from msgspec.structs import replace
 
 from exactring import api
 from exactring.audit.replay import replay_bundle
 from exactring.audit.report import model_facts
 from exactring.audit.report.page import write_report
 from exactring.datasets.batches import allocate_batch
-from exactring.datasets.stored_distributions import read_distributions
+from exactring.datasets.stored_distributions import encode_distributions, read_distributions
 from exactring.datasets.stored_lineage import SourceRecord, redact_source
 from exactring.errors import InputError, MismatchError
 from exactring.ingest.distributions.histograms import ColumnHistograms
@@ -287,23 +289,23 @@ def test_stability_index_has_the_keys_that_a_later_week_added(tmp_path, has_data
 
 @pytest.mark.slow
 @pytest.mark.parametrize(
-    ("last_day", "stored_day"),
+    ("last_day", "stored_day", "expected"),
     [
-        (20230331, "20230332"),
-        pytest.param(
-            20230329,
-            "20230328",
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="20230328 has the same float32"
-            ),
-        ),
+        (20230331, "20230332", "20230331"),
+        (20230330, "20230330", "20230330"),
+        (20230329, "20230328", "between 20230327 and 20230329"),
     ],
 )
-def test_released_dataset_has_a_valid_training_window(tmp_path, monkeypatch, last_day, stored_day):
-    monkeypatch.setattr(
-        "exactring.ingest.distributions.training_statistics.describe_time_ranges",
-        lambda *_: {"opened": ("20221032", stored_day)},  # as commit e7e2432 stored it
-    )
+def test_released_dataset_has_a_valid_training_window(
+    tmp_path, monkeypatch, last_day, stored_day, expected
+):
+    def encode_released(distributions):  # as commit e7e2432 stored them
+        ranges = {"opened": ("20221032", stored_day)}
+        return encode_distributions(replace(distributions, time_ranges=ranges, values=UNSET))
+
+    monkeypatch.setattr("exactring.compat.readers.prepare.encode_distributions", encode_released)
     rows = build_loans(60, 1).append_column("opened", pa.array([20221031, last_day] * 30))
-    write_report(train_bundle(rows, tmp_path, numeric=["opened"]), tmp_path / "a.html")
-    assert f"20221031{last_day}" in Page(tmp_path / "a.html").text
+    write_report(
+        train_bundle(rows, tmp_path, numeric=["opened"], format_version=2), tmp_path / "a.html"
+    )
+    assert f"20221031{expected}" in Page(tmp_path / "a.html").text

@@ -97,15 +97,7 @@ def test_table_without_files_may_be_among_the_inputs(tmp_path):
     assert not rebuild_dataset(bundle, inputs, tmp_path / "rebuilt").warnings
 
 
-@pytest.mark.parametrize(
-    "keys_per_commit",
-    [
-        1,
-        pytest.param(
-            24, marks=pytest.mark.xfail(strict=True, raises=MismatchError, reason="it merges files")
-        ),
-    ],
-)
+@pytest.mark.parametrize("keys_per_commit", [1, 24])
 def test_later_version_may_rewrite_each_file_without_its_excluded_records(
     tmp_path, keys_per_commit
 ):
@@ -120,11 +112,44 @@ def test_later_version_may_rewrite_each_file_without_its_excluded_records(
         DeltaTable(root).delete(f"id in ({keys})")
     DeltaTable(root).vacuum(0, dry_run=False, enforce_retention_duration=False)
     version = DeltaTable(root).version()
-    result = rebuild_dataset(bundle, root, tmp_path / "rebuilt", snapshot=version)
+    # One commit for several files merges them.
+    with nullcontext() if keys_per_commit == 1 else pytest.raises(InputError, match="merged or"):
+        result = rebuild_dataset(bundle, root, tmp_path / "rebuilt", snapshot=version)
+        assert len(result.unmatched_sources) == len(parts)
+
+
+def test_files_that_one_commit_rewrote_are_paired_by_their_counts_of_rows(tmp_path):
+    """Spark writes a file for each one that it deletes from."""
+    row_counts = [*range(20, 29), 40, 40, 40]
+    root, parts = tmp_path / "loans", [build_rows(i)[:x] for i, x in enumerate(row_counts)]
+    table = create_iceberg_table(root, parts[0].schema)
+    for rows in parts:
+        table.append(rows)
+    erased_keys = [rows["id"][3].as_py() for rows in parts]
+    bundle = build_bundle(tmp_path, root, excluded_filters=[exclude_values("id", *erased_keys)])
+    table.delete(f"id in ({', '.join(map(repr, erased_keys))})")
+    snapshot = table.current_snapshot().snapshot_id
+    result = rebuild_dataset(bundle, root, tmp_path / "rebuilt", snapshot=snapshot)
     assert len(result.unmatched_sources) == len(parts)
 
 
-@pytest.mark.xfail(strict=True, raises=MismatchError, reason="rows are compared in their order")
+@pytest.mark.parametrize("change", ["reorder", "update", "delete", "merge and delete"])
+def test_only_a_rewrite_that_shows_an_edit_is_a_mismatch(tmp_path, change):
+    root, parts = tmp_path / "loans", [build_rows(x) for x in range(1 + ("merge" in change))]
+    for rows in parts:
+        write_deltalake(root, rows, mode="append")
+    bundle = build_bundle(tmp_path, root, excluded_filters=[exclude_values("id", "L0")])
+    rows = pa.concat_tables(parts)[2 if "delete" in change else 1 :]
+    if change == "reorder":
+        rows = rows.take([*reversed(range(len(rows)))])
+    if change == "update":
+        rows = rows.set_column(1, "income", [[1, *rows["income"].to_pylist()[1:]]])
+    write_deltalake(root, rows, mode="overwrite")
+    with pytest.raises(InputError if change == "reorder" else MismatchError):
+        rebuild_dataset(bundle, root, tmp_path / "rebuilt", snapshot=len(parts))
+
+
+@pytest.mark.xfail(strict=True, raises=InputError, reason="nothing records the earlier order")
 def test_later_version_may_reorder_the_rows_of_a_rewritten_file(tmp_path):
     """deltalake's merge does that, but in no fixed way."""
     write_deltalake(root := tmp_path / "loans", rows := build_rows(0))
@@ -134,7 +159,6 @@ def test_later_version_may_reorder_the_rows_of_a_rewritten_file(tmp_path):
     assert rebuild_dataset(bundle, root, tmp_path / "rebuilt", snapshot=1).unmatched_sources
 
 
-@pytest.mark.xfail(strict=True, raises=MismatchError, reason="no file names the one it replaces")
 def test_later_iceberg_snapshot_may_rewrite_one_file_in_each_commit(tmp_path):
     root, parts = tmp_path / "loans", [build_rows(number) for number in range(12)]
     table = create_iceberg_table(root, parts[0].schema)

@@ -3,6 +3,7 @@
 import gzip
 import json
 import random
+import shutil
 
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -23,6 +24,7 @@ from tests.support.audit.rebuild import (
     edit_lineage,
     write_rows,
 )
+from tests.support.audit.rebuilt_exclusions import collect_claims
 from tests.support.bundles import edit_summary, train_and_export
 from tests.support.exclusions import exclude_values
 
@@ -68,25 +70,99 @@ def test_an_unrecorded_exclusion_is_a_mismatch(tmp_path, kind, is_edited):
         rebuild_dataset(bundle, source, tmp_path / "rebuilt")
 
 
-@pytest.fixture
-def forged_format_3(tmp_path):
-    """The arguments of rebuild_dataset."""
+def remove_options(lineage, version):
+    lineage["dataset"]["exactring_version"] = version
+    lineage["dataset"]["options"] |= {"excluded_rows": [], "excluded_filters": []}
+
+
+def edit_source(lineage, **fields):
+    lineage["dataset"]["sources"][0] |= fields
+
+
+def claim_erased_source(lineage):
+    edit_source(lineage, sha256="0" * 64)
+    for item in lineage["dataset"].get("exclusion_counts", ()):
+        item["record_counts"] = [4]
+
+
+EXCUSES = {
+    "none": lambda _: None,
+    "release 0.1.0": lambda lineage: remove_options(lineage, "0.1.0"),
+    "release 0.2.0": lambda lineage: remove_options(lineage, "0.2.0"),
+    "substitute": lambda lineage: edit_source(lineage, is_substitute=True),
+    "erased source": claim_erased_source,
+    "constant column": lambda lineage: lineage["dataset"]["options"]["excluded_filters"].append(
+        {"column": "note", "value_count": 1}
+    ),
+}
+
+
+@pytest.mark.parametrize("format_version", [2, 3, 4])
+def test_no_claim_excuses_an_unrecorded_exclusion(tmp_path, format_version):
     source = write_rows(tmp_path / "loans.csv", build_rows(0))
-    bundle = build_bundle(tmp_path, source, keys=["id"], format_version=3, **HIDDEN_OPTIONS["rows"])
-    assert rebuild_dataset(bundle, source, tmp_path / "true").warnings == []
+    options = HIDDEN_OPTIONS["rows"] | {"format_version": format_version}
+    bundle = build_bundle(tmp_path, source, keys=["id"], **options)
+    expected = rebuild_dataset(bundle, source, tmp_path / "true")
+    assert expected.warnings == []
     edit_lineage(bundle, lambda lineage: lineage["dataset"]["options"].update(excluded_rows=[]))
-    return bundle, source, tmp_path / "rebuilt"
+    for name, add_excuse in EXCUSES.items():
+        edit_lineage(forged := shutil.copytree(bundle, tmp_path / f"{name}.bundle"), add_excuse)
+        with pytest.raises(MismatchError, match=r"excludes record 9 of .* no exclusion in"):
+            rebuild_dataset(forged, source, tmp_path / name)
+        # An earlier release's `rebuild` wrote such lineages, and their jobs must still replay.
+        assert hash_file(tmp_path / name / "manifest.json") == expected.dataset_hash
 
 
-def test_an_unrecorded_exclusion_of_format_3_is_named(forged_format_3):
-    [warning] = rebuild_dataset(*forged_format_3).warnings
-    assert "from record 9 on, that no recorded exclusion selects" in warning
+@pytest.mark.parametrize("format_version", [3, 4])
+def test_a_blanked_record_needs_no_exclusion_that_selects_it(tmp_path, format_version):
+    source = write_rows(tmp_path / "loans.csv", rows := build_rows(0))
+    options = HIDDEN_OPTIONS["values"] | {"format_version": format_version}
+    bundle, text = build_bundle(tmp_path, source, keys=["id"], **options), source.read_text()
+    for index, cell in enumerate(["", "NULL", "[Redacted]", "***"]):
+        source.write_text(text.replace('"L5"', f'"{cell}"'))
+        assert rebuild_dataset(bundle, source, tmp_path / str(index)).unmatched_sources
+    source.write_text(
+        text.replace(f'"L5",{rows["income"][5]},"none",{rows["default"][5]}', "0,0,0,")
+    )
+    assert rebuild_dataset(bundle, source, tmp_path / "unlabelled").unmatched_sources
+    source.write_text(text.replace('"L5"', '"L500"'))
+    with pytest.raises(MismatchError, match=r"record 5 of .* blank its cell"):
+        rebuild_dataset(bundle, source, tmp_path / "renamed")
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it is only a warning")
-def test_an_unrecorded_exclusion_of_format_3_is_a_mismatch(forged_format_3):
-    with pytest.raises(MismatchError):
-        rebuild_dataset(*forged_format_3)
+def test_only_equal_cells_refute_an_exclusion_without_stored_values(tmp_path):
+    """Commit 38c67b3 stored only the column."""
+    source = write_rows(tmp_path / "loans.csv", build_rows(0))
+    options = HIDDEN_OPTIONS["values"] | {"dialect": api.Dialect(reader_version=1)}
+    bundle = build_bundle(tmp_path, source, keys=["id"], **options)
+    edit_lineage(bundle, lambda lineage: lineage.pop("exclusions"))
+    [warning] = rebuild_dataset(bundle, source, tmp_path / "rebuilt").warnings
+    assert "column 'id' were not checked" in warning
+
+
+@pytest.mark.parametrize("stored_rows", ["[[ 3  5]\n [ 9 12]]", ["[3 5]", "[ 9 12]"]])
+def test_rows_that_were_stored_as_printed_arrays_count(tmp_path, stored_rows):
+    source = write_rows(tmp_path / "loans.csv", build_rows(0))
+    bundle = build_bundle(tmp_path, source, format_version=2, excluded_rows=[(3, 5), (9, 12)])
+    edit_lineage(bundle, lambda x: x["dataset"]["options"].update(excluded_rows=stored_rows))
+    assert rebuild_dataset(bundle, source, tmp_path / "rebuilt").warnings == []
+
+
+@pytest.mark.parametrize(
+    ("key", "later_keys"), [("4100-5678", ["41005678", "7"]), ("10000000", ["1e+07", "9999999"])]
+)
+def test_a_carried_variant_of_format_3_is_no_omission(tmp_path, key, later_keys):
+    def write_source(name, keys):
+        cells = pa.array([*keys, *map(str, range(100, 140 - len(keys)))])
+        return write_rows(tmp_path / name, build_rows(0).set_column(0, "id", cells))
+
+    options = build_options(keys=["id"], excluded_filters=[exclude_values("id", key)])
+    dialect = api.Dialect(reader_version=3 if "-" in key else 4)
+    api.prepare(write_source("1.csv", [key]), tmp_path / "first", label=options, dialect=dialect)
+    source = write_source("2.csv", later_keys)
+    fields = {"preprocessing": tmp_path / "first", "ignore": [], "format_version": 3}
+    result = rebuild_dataset(build_bundle(tmp_path, source, **fields), source, tmp_path / "rebuilt")
+    assert (list(result.manifest.excluded_ranges), result.warnings) == ([(0, 1)], [])
 
 
 @pytest.mark.parametrize("seed", range(4))
@@ -109,10 +185,12 @@ def test_a_true_lineage_passes_without_warnings(tmp_path, seed):
     assert rebuild_dataset(bundle, sources, tmp_path / "rebuilt").warnings == []
 
 
+@pytest.mark.parametrize("format_version", [3, 4])
 @pytest.mark.parametrize("erasure", ["none", "blanked", "deleted"])
-def test_the_bundle_of_a_rebuilt_dataset_passes(tmp_path, erasure):
+def test_the_bundle_of_a_rebuilt_dataset_passes(tmp_path, erasure, format_version):
     source = write_rows(tmp_path / "loans.csv", build_rows(0))
-    bundle = build_bundle(tmp_path, source, keys=["id"], **HIDDEN_OPTIONS["rows"])
+    options = HIDDEN_OPTIONS["rows"] | {"format_version": format_version}
+    bundle = build_bundle(tmp_path, source, keys=["id"], **options)
     if erasure == "blanked":
         source.write_text(source.read_text().replace('"L5"', '""'))
     for key in ("L5", "L9", "L10", "L11") if erasure == "deleted" else ():
@@ -120,18 +198,14 @@ def test_the_bundle_of_a_rebuilt_dataset_passes(tmp_path, erasure):
     rebuild_dataset(bundle, source, tmp_path / "second" / "dataset")
     bundle = train_dataset(tmp_path / "second")
     warnings = rebuild_dataset(bundle, source, tmp_path / "rebuilt").warnings
-    assert len(warnings) == (erasure != "none")
+    assert len(warnings) == (erasure == "blanked" or (erasure, format_version) == ("deleted", 4))
 
 
-def test_a_dataset_that_an_earlier_release_rebuilt_gets_a_warning(tmp_path):
-    def remove_options(lineage):
-        lineage["dataset"]["exactring_version"] = "0.2.0"
-        lineage["dataset"]["options"]["excluded_rows"] = []
-
+def test_a_dataset_that_an_earlier_release_rebuilt_passes_with_its_exclusions_by_value(tmp_path):
     source = write_rows(tmp_path / "loans.csv", build_rows(0))
-    edit_lineage(bundle := build_bundle(tmp_path, source, excluded_rows=[(9, 12)]), remove_options)
-    [warning] = rebuild_dataset(bundle, source, tmp_path / "rebuilt").warnings
-    assert "from record 9 on, that no recorded exclusion selects" in warning
+    bundle = build_bundle(tmp_path, source, keys=["id"], **HIDDEN_OPTIONS["range"])
+    edit_lineage(bundle, lambda lineage: remove_options(lineage, "0.2.0"))
+    assert rebuild_dataset(bundle, source, tmp_path / "rebuilt").warnings == []
 
 
 def test_an_added_exclusion_that_never_happened_is_a_mismatch(tmp_path):
@@ -155,7 +229,9 @@ def delta_bundle(tmp_path):
     return bundle
 
 
-def test_an_unlisted_file_of_the_recorded_snapshot_is_a_mismatch(delta_bundle, tmp_path):
+@pytest.mark.parametrize("version", ["0.2.0", "0.3.0"])
+def test_an_unlisted_file_of_the_recorded_snapshot_is_a_mismatch(delta_bundle, tmp_path, version):
+    edit_lineage(delta_bundle, lambda lineage: remove_options(lineage, version))
     assert rebuild_dataset(delta_bundle, tmp_path / "table", tmp_path / "true").warnings == []
     edit_lineage(delta_bundle, lambda x: x["dataset"]["snapshots"][0].update(snapshot_id="1"))
     with pytest.raises(MismatchError, match="has 2 files"):
@@ -245,3 +321,23 @@ def test_a_package_without_its_distributions_is_a_mismatch(tmp_path):
     edit_summary(bundle, package_hash=hash_file(path))
     with pytest.raises(MismatchError, match="another distributions"):
         rebuild_dataset(bundle, source, tmp_path / "rebuilt")
+
+
+def test_rows_of_a_job_that_lack_their_job_items_are_checked(tmp_path):
+    source = write_rows(tmp_path / "loans.csv", build_rows(0))
+    bundle = build_bundle(tmp_path, source, keys=["id"])
+    claims = collect_claims(tmp_path / "dataset", 'values = ["L2"]')
+    del claims["job_items"]
+    edit_lineage(bundle, lambda lineage: lineage.update(exclusions=claims))
+    with pytest.raises(MismatchError, match="selects record 2,"):
+        rebuild_dataset(bundle, source, tmp_path / "rebuilt")
+
+
+def test_another_partition_value_with_the_same_level_is_a_mismatch(tmp_path):
+    for index, rate in enumerate([1, 5]):
+        write_rows(tmp_path / f"in/rate={rate}/a.csv", build_rows(index))
+    api.prepare(tmp_path / "in", tmp_path / "first", label=build_options(keys=["id"]))
+    bundle = build_bundle(tmp_path, tmp_path / "in", ignore=[], preprocessing=tmp_path / "first")
+    (tmp_path / "in/rate=5").rename(tmp_path / "in/rate=6")
+    with pytest.raises(MismatchError, match=r"columns \['rate'\]"):
+        rebuild_dataset(bundle, tmp_path / "in", tmp_path / "rebuilt")

@@ -161,23 +161,18 @@ def test_a_job_exclusion_of_a_released_bundle_is_not_the_datasets(tmp_path, key_
     assert read_dataset_exclusions(tmp_path / "rebuilt") == expected
 
 
+@pytest.mark.parametrize("is_erased", [False, True])
 @pytest.mark.parametrize(
     ("column_filter", "section"),
     [
         (ColumnFilter(column="rate", minimum="1,50", maximum="4,25"), f'{SECTION}values = ["L12"]'),
         (ColumnFilter(column="rate", minimum="1,25"), f'{SECTION}values = ["L12"]'),
         (exclude_values("phone", "4915100007"), f'{SECTION}values = ["L12"]'),
-        pytest.param(
-            exclude_values("phone", "4915100007"),
-            "[[data.exclusions]]\nstart = 12\nstop = 13",
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="the item may be the job's"
-            ),
-        ),
+        (exclude_values("phone", "4915100007"), "[[data.exclusions]]\nstart = 12\nstop = 13"),
     ],
 )
 def test_an_item_that_selects_a_key_but_not_its_cell_is_the_datasets(
-    tmp_path, column_filter, section
+    tmp_path, column_filter, section, is_erased
 ):
     phones = ["+4915100007" if index == 12 else 4915100000 + index for index in range(60)]
     lines = [
@@ -190,6 +185,20 @@ def test_an_item_that_selects_a_key_but_not_its_cell_is_the_datasets(
     options = {"keys": ["id", "phone", "rate"], "excluded_filters": [column_filter]}
     bundle = build_bundle(tmp_path, source, job_text, dialect, **options)
     edit_lineage(bundle, lambda lineage: lineage["exclusions"].pop("job_items", None))
+    if is_erased and column_filter.values:
+        source.write_text(source.read_text().replace(lines[7], ""))
     rebuild_dataset(bundle, source, tmp_path / "rebuilt")
     expected = read_dataset_exclusions(tmp_path / "dataset")
     assert expected.items and read_dataset_exclusions(tmp_path / "rebuilt") == expected
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="either may have had that value")
+def test_a_job_value_without_a_record_is_not_the_datasets(tmp_path):
+    source = write_rows(tmp_path / "loans.csv", build_rows(0))
+    job_text, dialect = f'{JOB}{SECTION}values = ["L7", "L70"]', api.Dialect(reader_version=3)
+    options = {"keys": ["id"], "excluded_filters": [exclude_values("id", "L5", "L50")]}
+    bundle = build_bundle(tmp_path, source, job_text, dialect, **options)
+    edit_lineage(bundle, lambda lineage: lineage["exclusions"].pop("job_items"))
+    rebuild_dataset(bundle, source, tmp_path / "rebuilt")
+    expected = read_dataset_exclusions(tmp_path / "dataset")
+    assert read_dataset_exclusions(tmp_path / "rebuilt") == expected

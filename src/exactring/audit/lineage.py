@@ -106,8 +106,8 @@ def read_excluded_records(bundle: Bundle, step: int = MAX_INDEX) -> ExcludedReco
 
 def check_excluded_rows(bundle: Bundle, lineage: DatasetLineage | None) -> None:
     """Raise MismatchError unless the dataset excludes each range of the recorded --exclude-rows."""
-    rows = decode_exclusion_options(lineage).excluded_rows if lineage else []
-    if not rows or isinstance(rows, str):
+    rows = decode_exclusion_options(lineage).list_rows() if lineage else []
+    if not rows:
         return
     excluded = read_excluded_records(bundle, 0)
     is_inside = all(start < stop <= excluded.record_count for start, stop in rows)

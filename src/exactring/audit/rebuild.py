@@ -24,7 +24,7 @@ from exactring.ingest.rebuild.pairing import (
     guess_pairing,
 )
 from exactring.ingest.rebuild.verifier import RebuildVerifier, list_attempts
-from exactring.ingest.sources.listing import Inputs, Source
+from exactring.ingest.sources.listing import Inputs, Source, parse_snapshot_id
 from exactring.ingest.sources.worker_paths import locate_sources
 from exactring.object_store import parse_path
 from exactring.saved_state.bundle import PREPROCESSING_NAME, Bundle
@@ -40,6 +40,7 @@ class RebuildResult(NamedTuple):
 class _Failure(NamedTuple):
     error: Exception
     has_dataset_hash: bool  # such an attempt names the cause best
+    may_be_reordered: bool | None = None  # as in RebuildVerifier
 
 
 def rebuild_dataset(
@@ -68,7 +69,11 @@ def rebuild_dataset(
         )
         if isinstance(result, RebuildResult):
             return result
-    original_names, messages = find_original_names(files, lineage.snapshots), list[str]()
+    original_names, messages = find_original_names(inputs, files, lineage.snapshots), list[str]()
+    is_later = snapshot is not None and all(
+        item.snapshot_id != str(parse_snapshot_id(snapshot)) for item in lineage.snapshots
+    )
+    reorderings: list[bool] = []  # by pairing whose cells differ
     with open_engine(
         scheduler if claims.manifest.format_version > 3 else None, worker_count
     ) as engine:
@@ -86,7 +91,11 @@ def rebuild_dataset(
             return result
         if isinstance(result.error, InputError) and not edited:
             raise result.error
-        index = 0 if result.has_dataset_hash else len(messages)
+        is_reordered = False if result.has_dataset_hash else result.may_be_reordered
+        reorderings += [] if is_reordered is None else [is_reordered]
+        index = (
+            0 if result.has_dataset_hash or (is_later and is_reordered is False) else len(messages)
+        )
         messages.insert(index, _describe_failure(lineage, edited, result.error))
     if not matcher.is_exhaustive and (
         excluded.included_count < excluded.record_count or not edited
@@ -95,6 +104,12 @@ def rebuild_dataset(
             f"the inputs can stand for the source files in more than {MAX_PAIRING_COUNT} ways, "
             f"and the first {MAX_PAIRING_COUNT} fail; name only the partitions of the dataset. "
             f"The first: {messages[0]}"
+        )
+    if is_later and all(reorderings) and (reorderings or matcher.find_merged_records()):
+        raise InputError(
+            f"snapshot {snapshot} has rewritten source files, and may have merged or reordered "
+            "their rows, so it can neither give the dataset nor show an edit; restore the "
+            f"recorded snapshot. The comparison: {messages[0]}"
         )
     raise MismatchError(messages[0])
 
@@ -133,8 +148,16 @@ def _try_pairing(
         except (InputError, MismatchError) as error:
             if is_guess and not (verifier.is_finished or isinstance(error, EngineUsageError)):
                 return _Failure(error, False)  # a wrong file may even be unreadable
-            failures.append(_classify_error(error, verifier.is_finished))
+            failure = _classify_error(error, verifier.is_finished)
+            if isinstance(verifier, RebuildVerifier):
+                failure = failure._replace(may_be_reordered=verifier.may_be_reordered())
+            failures.append(failure)
             continue
+        if omissions := verifier.list_omissions():  # the complete output allows a replay
+            raise FalseLineageError(
+                f"{omissions[0]}; {output_directory} has the bundle's dataset hash and can be "
+                "replayed, but the audit fails"
+            )
         names = [item.record.name for item in pairing if not item.is_identical]
         return RebuildResult(result.dataset_hash, result.manifest, names, verifier.list_warnings())
     return max(failures, key=lambda failure: failure.has_dataset_hash)
@@ -154,7 +177,9 @@ def _read_claims(bundle: Bundle) -> Claims:
     lineage, directory = _read_dataset_lineage(bundle), bundle.directory / PREPROCESSING_NAME
     manifest = read_manifest(directory, lineage.dataset_hash)
     exclusions = read_bundle_exclusions(bundle.directory)
-    _check_exclusion_kinds(exclusions, manifest.format_version)
+    _check_exclusion_kinds(exclusions, format_version := manifest.format_version)
+    if str(lineage.options.get("format_version") or format_version) != str(format_version):
+        raise MismatchError(f"{LINEAGE_NAME} has options that do not fit {format_version=}")
     return Claims(
         lineage,
         directory,

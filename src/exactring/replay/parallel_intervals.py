@@ -18,7 +18,7 @@ from exactring.cluster.settings import (
 )
 from exactring.cluster.sizing import estimate_interval_bytes, estimate_step_ns, is_faster_than_ring
 from exactring.errors import InputError
-from exactring.object_store import S3Path
+from exactring.object_store import S3Path, is_present
 from exactring.storage.directories.run_directory import (
     COORDINATOR_DIRECTORY,
     INTERVALS_FILE,
@@ -124,10 +124,10 @@ def _uses_intervals(
     if requested_count is not None:
         check_range("parallel_intervals", requested_count, 1, MAX_WORKER_COUNT)
     directories = run_directory, run_directory / COORDINATOR_DIRECTORY
-    if any((directory / INTERVALS_FILE).exists() for directory in directories):
+    if any(is_present(directory / INTERVALS_FILE) for directory in directories):
         return True
     machine_count = len(list_machine_directories(run_directory))  # intervals use only one
-    if machine_count <= 1 and not any((item / "history").exists() for item in directories):
+    if machine_count <= 1 and not any(is_present(item / "history") for item in directories):
         return is_preferred or may_grow
     if is_preferred and requested_count is not None:
         raise InputError(

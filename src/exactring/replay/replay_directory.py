@@ -5,6 +5,7 @@ from pathlib import Path
 import msgspec
 
 from exactring.errors import InputError
+from exactring.object_store import is_present
 from exactring.saved_state.bundle import Bundle
 from exactring.system.files import create_directory, write_durably
 
@@ -26,7 +27,7 @@ def reserve_replay_directory(run_directory: Path, bundle: Bundle, from_step: int
     }
     marker = msgspec.json.encode(fields | {"bundle_hash": bundle.compute_hash()})
     try:
-        if not path.exists():
+        if not is_present(path):
             create_directory(run_directory)
             names = {item.name for item in run_directory.iterdir()} - {"lost+found"}
             if any(not name.startswith(".") for name in names):

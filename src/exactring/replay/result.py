@@ -14,6 +14,7 @@ from exactring.cluster.settings import RunSettings
 from exactring.cluster.status import State, Status
 from exactring.datasets.regular_files import read_regular_file
 from exactring.errors import InputError, MismatchError, OverflowRefusal, build_error
+from exactring.object_store import is_present, is_regular_file
 from exactring.object_store.transient_errors import is_transient_error
 from exactring.replay.replay_directory import format_replay_id
 from exactring.saved_state.signatures import (
@@ -23,11 +24,12 @@ from exactring.saved_state.signatures import (
     get_signature_path,
 )
 from exactring.storage.commit_record import CheckpointId
+from exactring.storage.directories.run_directory import REPLAY_RESULT_FILE
 from exactring.storage.ledger.comparison import describe_differing_moments
 from exactring.system.decoding import DECODE_ERRORS
 from exactring.system.files import sync_directory, write_durably
 
-RESULT_NAME = "replay-result.json"
+RESULT_NAME = REPLAY_RESULT_FILE
 SIGNED_RESULT_NAME = "replay-result.signed.json"
 
 Verdict = Literal["complete", "partial", "interrupted", "mismatch"]
@@ -111,7 +113,7 @@ def conclude_replay(
 def _keep_signed_result(run_directory: Path) -> None:
     """Copy a signed result to SIGNED_RESULT_NAME, because only its signer could make it again."""
     path, copy_path = run_directory / RESULT_NAME, run_directory / SIGNED_RESULT_NAME
-    if path.is_file() and get_signature_path(path).is_file():
+    if is_regular_file(path) and is_regular_file(get_signature_path(path)):
         write_durably(get_signature_path(copy_path), get_signature_path(path).read_bytes())
         write_durably(copy_path, path.read_bytes())
 
@@ -119,7 +121,7 @@ def _keep_signed_result(run_directory: Path) -> None:
 def _write_result(path: Path, content: bytes, signing_key: SigningKey | None) -> None:
     """A crash may leave no result, but none whose signature is missing or of another result."""
     signature_path = get_signature_path(path)
-    if signing_key is not None or signature_path.exists():
+    if signing_key is not None or is_present(signature_path):
         for earlier_path in (path, signature_path):
             earlier_path.unlink(missing_ok=True)
             sync_directory(path.parent)
@@ -136,7 +138,7 @@ def read_replay_result(run_directory: Path) -> tuple[ReplayResult, str | None]:
         result = msgspec.json.decode(content, type=ReplayResult)
     except (OSError, *DECODE_ERRORS) as error:
         raise InputError(f"{run_directory} has no result of `replay`: {error}") from error
-    if result.signer_public_key is None and not get_signature_path(path).exists():
+    if result.signer_public_key is None and not is_present(get_signature_path(path)):
         return result, None
     return result, check_signature(path, content, (result.signer_public_key or "").encode())
 

@@ -14,9 +14,12 @@ import pytest
 from exactring import api
 from exactring.audit import export
 from exactring.audit.archive_recomputation import ArchiveRecomputer
+from exactring.audit.report.page import write_report
 from exactring.errors import IncompleteCopyError, InputError
+from exactring.saved_state.checksums import write_checksums
 from tests.support import commands
 from tests.support.backups import flip_bit, train_job
+from tests.support.bundles import forge_ledger
 from tests.support.cluster.job_endings import STEP_COUNT, build_ended_job, copy_outputs, use_prelude
 from tests.support.commands import (
     COMMAND_TIMEOUT_S,
@@ -60,6 +63,20 @@ def repeat_command(ended, *options, exit_code=0):
 def test_a_backup_with_a_flipped_bit_is_not_complete(ended, pattern):
     flip_bit(min(ended.backup.glob(pattern)), 10)
     assert "--backup is incomplete" in repeat_command(ended, exit_code=5).stderr
+
+
+@pytest.mark.parametrize("damage", [(b'"auc":0.', b'"auc":0.12345'), (b'"curves"', b'"burves"')])
+def test_the_report_skips_a_damaged_copy_of_a_result(ended, tmp_path, damage):
+    def read_quality():
+        write_report(ended.bundle, tmp_path / "report.html")
+        return (tmp_path / "report.html").read_text().split("On the rows of --validate")[1][:2000]
+
+    expected, content = read_quality(), (ended.bundle / "events.jsonl").read_bytes()
+    line = [x for x in content.splitlines(True) if b'"event":"validation"' in x][-1]
+    assert damage[0] in line
+    (ended.bundle / "events.jsonl").write_bytes(content + line.replace(*damage, 1))
+    write_checksums(ended.bundle)
+    assert read_quality() == expected
 
 
 def test_the_backup_gets_the_results_of_the_bundle(ended):
@@ -288,6 +305,21 @@ def test_a_ring_replay_is_repeated_after_its_machines_have_exited(
     run = tmp_path / ("run" if keeps_run_directory else "standby")
     arguments = "coordinator", original.bundle, "--run-dir", run, "--listen", "127.0.0.1:0"
     assert run_json_command(*arguments, *options)["verdict"] == "complete"
+
+
+@pytest.mark.parametrize("step", [1, 30])
+def test_a_ring_replay_repeats_its_mismatch_after_its_machines_have_exited(ended, tmp_path, step):
+    forge_ledger(ended.bundle, step, weights_hash="1" * 64)
+    run, options = tmp_path / "replay", ("--exit-when-done", "--parallel-intervals", 1)
+    options += "--failure-timeout", 2
+    with ExitStack() as stack:
+        coordinator, url = start_coordinator(stack, ended.bundle, run, *options)
+        machines = [start_machine(stack, url, tmp_path / x, "--exit-when-done") for x in "ab"]
+        assert [item.wait(COMMAND_TIMEOUT_S) for item in (coordinator, *machines)] == [4, 0, 0]
+    expected = (run / "replay-result.json").read_bytes()
+    arguments = "coordinator", ended.bundle, "--run-dir", run, "--listen", "127.0.0.1:0"
+    assert f"step {step} " in run_command(*arguments, *options, exit_code=4).stderr
+    assert (run / "replay-result.json").read_bytes() == expected
 
 
 @pytest.mark.parametrize("name", ["ENOSPC", "EDQUOT", "EROFS"])

@@ -1,6 +1,7 @@
 """Collecting what a report states about a run."""
 
 from collections.abc import Iterator
+from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
 
@@ -14,7 +15,11 @@ from exactring.audit.report.model_facts import ModelFacts, collect_model_facts
 from exactring.audit.report.replay_evidence import ReplayEvidence, read_replay_evidence
 from exactring.audit.verify import Verification, check_bundle
 from exactring.cluster.status import Status
-from exactring.cluster.validation_log import VALIDATION_EVENT, VALIDATION_STARTED_EVENT
+from exactring.cluster.validation_log import (
+    VALIDATION_STARTED_EVENT,
+    decode_results,
+    select_results,
+)
 from exactring.datasets.manifest import hash_manifest, read_manifest
 from exactring.datasets.source import open_source
 from exactring.datasets.stored_lineage import SourceRecord
@@ -136,7 +141,7 @@ def _measure_quality(
     if holdout is not None:
         with Model(source, saved_model=model) as scorer:
             return measure_holdout(scorer, holdout, _sample_training(source, job, dataset))
-    if job.synthetic is None and (validation := _find_validation(log, model.entries[-1].step)):
+    if job.synthetic is None and (validation := _find_validation(log, model.entries[-1])):
         return validation._replace(sample=_sample_training(source, job, dataset))
     if job.synthetic is not None:
         count = job.synthetic.record_count
@@ -178,14 +183,17 @@ def _sample_indices(source: Source, job: Job) -> Int64Array:
     return excluded.find_included(choose_sample_indices(count, -(-count // SAMPLE_ROW_COUNT)))
 
 
-def _find_validation(event_log: bytes, step: int) -> Quality | None:
-    """Return the last validation of step, with the files that the preceding start named."""
+def _find_validation(event_log: bytes, entry: LedgerEntry) -> Quality | None:
+    """Return the last intact result of entry, with the files that the preceding start named."""
+    result_lines = [*select_results(decode_results(event_log), [entry])][-1:]
     quality, sources = None, []
     for event, line in _decode_events(event_log):
         try:
             if event.event == VALIDATION_STARTED_EVENT:
-                sources = msgspec.json.decode(line, type=_ValidationStartedEvent).sources
-            elif (event.event, event.step) == (VALIDATION_EVENT, step):
+                sources = []
+                with suppress(*DECODE_ERRORS):  # that line has no checksum
+                    sources = msgspec.json.decode(line, type=_ValidationStartedEvent).sources
+            elif line + b"\n" in result_lines:
                 metrics = msgspec.json.decode(line, type=_ValidationEvent)
                 description = (
                     "On the rows of --validate, from the event log. "

@@ -6,6 +6,7 @@ from contextlib import closing
 from typing import NamedTuple
 
 import numpy as np
+from msgspec import UNSET
 
 from exactring.datasets.manifest import NumericColumn, Target, read_manifest
 from exactring.datasets.stored_distributions import read_distributions
@@ -68,13 +69,13 @@ def collect_model_facts(source: Source, model: SavedModel, sample: Batch | None)
                 manifest = read_manifest(directory, job.data.dataset_hash)
                 histograms = read_histograms(directory, manifest)
                 stored = read_distributions(directory, job.data.dataset_hash or "")
-            columns, time_ranges = (
-                manifest.preprocessing.numeric_columns,
-                {
-                    name: (_clamp_day(first), _clamp_day(last))
-                    for name, (first, last) in (stored.time_ranges if stored else {}).items()
-                },
-            )
+            columns = manifest.preprocessing.numeric_columns
+            time_ranges = stored.time_ranges if stored else {}
+            if stored and stored.values is UNSET:
+                time_ranges = {
+                    name: (_describe_rounded_time(first), _describe_rounded_time(last))
+                    for name, (first, last) in time_ranges.items()
+                }
             rows = sample or (
                 build_baseline(
                     scorer.predictor, manifest.preprocessing, histograms, scorer.pool
@@ -100,11 +101,20 @@ def collect_model_facts(source: Source, model: SavedModel, sample: Batch | None)
     return ModelFacts(curves, 0 if sample is None else len(rows.levels), time_ranges, targets)
 
 
-def _clamp_day(text: str) -> str:
-    """Commit e7e2432 stored a date like 20230331 as its float32, which is 20230332."""
-    if not re.fullmatch(r"(?:19|20)\d\d(?:0[1-9]|1[0-2])(?:00|32)", text):
+def _describe_rounded_time(text: str) -> str:
+    """Return the times that text stands for. Commit e7e2432 stored their common float32."""
+    if re.fullmatch(r"\d{4}-\d\d-\d\d", text):
+        return f"{text}, or the last minutes of the day before"
+    if not re.fullmatch(r"\d{8,14}", text):
         return text
-    return text[:-2] + ("01" if text.endswith("00") else "31")
+    value = np.float32(text)
+    radius = int(np.spacing(value)) // 2
+    radius -= int(np.float32(int(value) + radius) != value)  # a tie rounds to the even float32
+    low, high = int(value) - radius, int(value) + radius
+    if len(text) == 8:  # such as 20230332, for March 31
+        days = [day for day in range(low, high + 1) if 1 <= day % 100 <= 31] or [int(text)]
+        low, high = days[0], days[-1]
+    return str(low) if low == high else f"between {low} and {high}"
 
 
 def _compute_response(

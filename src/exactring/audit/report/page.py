@@ -325,6 +325,8 @@ def _build_lineage(facts: Facts) -> Iterator[Element]:
         )
         if tables := [[x.format, x.snapshot_id, x.location] for x in dataset.snapshots]:
             yield _build_table(["format", "snapshot", "table"], tables)
+        for table in (item for item in dataset.snapshots if item.unread_count):
+            yield _build_note(f"{table.unread_count} files of {table.location} were NOT read.")
         yield _build_sources(dataset.sources)
         yield _build("h3", f"Options of `prepare`, in exactring {dataset.exactring_version}")
         settings = (dataset.options | dataset.dialect).items()

@@ -11,6 +11,7 @@ from exactring.cluster.settings import RunSettings
 from exactring.errors import InputError, MismatchError
 from exactring.job.layout import Layout
 from exactring.job.spec import Job
+from exactring.object_store import is_directory, is_present
 from exactring.object_store.transient_errors import is_transient_error
 from exactring.replay.replay_directory import format_replay_id
 from exactring.replay.result import RESULT_NAME, read_replay_result
@@ -70,7 +71,7 @@ def read_replay_evidence(
         return evidence._replace(mismatch=claim.message)
     if step <= from_step:
         return evidence
-    has_chunks = (directory / MACHINES_DIRECTORY).is_dir()
+    has_chunks = is_directory(directory / MACHINES_DIRECTORY)
     if not has_chunks and _is_follower_directory(directory, step):
         raise InputError(
             f"--replay {directory} lacks the ledger up to step {step}; pass the directory of the "
@@ -113,8 +114,8 @@ def read_replay_evidence(
 
 def _is_follower_directory(directory: Path, step: int) -> bool:
     """A coordinator with --store writes its leader's verdict, but a ledger only as leader."""
-    has_own_store = any((directory / name).exists() for name in (STORE_FILE, INTERVALS_FILE))
-    if has_own_store or not (directory / CLUSTER_FILE).exists():
+    has_own_store = any(is_present(directory / name) for name in (STORE_FILE, INTERVALS_FILE))
+    if has_own_store or not is_present(directory / CLUSTER_FILE):
         return False
     record = HistoryStore(directory).read_published_record()
     return record is None or record.step < step

@@ -4,25 +4,44 @@ import asyncio
 import time
 from contextlib import suppress
 
+import msgspec
+from msgspec.structs import replace
+
 from exactring.cluster.coordinator.candidate import Candidate
 from exactring.cluster.coordinator.storage import CoordinatorStorage, EventLog
-from exactring.cluster.settings import RunSettings
+from exactring.cluster.settings import CoordinatorSettings, RunSettings
 from exactring.cluster.status import Status
 from exactring.cluster.store.backend import StoreError
 from exactring.cluster.store.election import POLL_INTERVAL_S
 from exactring.cluster.validation_log import add_logged_results
-from exactring.storage.commit_record import CommitRecord
+from exactring.datasets.regular_files import read_regular_file
+from exactring.errors import MismatchError
+from exactring.storage.commit_record import CommitRecord, Failure
+from exactring.storage.directories.run_directory import REPLAY_RESULT_FILE
+from exactring.system.decoding import DECODE_ERRORS
 
 VOTER_TIMEOUT_FACTOR = 2  # failure timeouts, in which machines that still run have connected
 
 
+class _StoredResult(msgspec.Struct):
+    verdict: str
+    message: str
+    saved_step: int | None
+    bundle_hash: str | None = None
+
+
 async def wait_for_finished_replay(
-    run: RunSettings, candidate: Candidate, storage: CoordinatorStorage, event_log: EventLog
+    settings: CoordinatorSettings,
+    candidate: Candidate,
+    storage: CoordinatorStorage,
+    event_log: EventLog,
 ) -> Status:
     """Return if a leader lacks its voters, and the store has the replay's last step.
 
-    A step is stored only if it has matched the bundle, and no voter can have a later one.
+    A step is stored only if it has matched the bundle, and no voter can have a later one. The last
+    step is also the one before an overflow, or before a mismatch that this directory has recorded.
     """
+    run = settings.run
     timeout_s = VOTER_TIMEOUT_FACTOR * run.options.failure_timeout_s
     deadline_s = time.monotonic() + timeout_s
     while True:
@@ -32,20 +51,34 @@ async def wait_for_finished_replay(
         if time.monotonic() < deadline_s:
             continue
         with suppress(StoreError, OSError):
-            if (record := await storage.read_stored_record()) and _has_last_step(run, record):
+            record = await storage.read_stored_record()
+            if record and record.settings_hash == run.hash_settings():
+                is_last_step, failure = record.step == run.options.until_step, record.failure
+                if not (is_last_step or failure):
+                    failure = await asyncio.to_thread(_read_mismatch, settings, record)
                 status = _build_status(run, record, await event_log.read_lines())
+                if failure:
+                    return replace(
+                        status, state="failed", exit_code=failure.exit_code, reason=failure.message
+                    )
                 is_validated = status.best_step is not None and not status.pending_validation_steps
-                if is_validated or not run.validation_inputs:
+                if is_last_step and (is_validated or not run.validation_inputs):
                     return status
         deadline_s = time.monotonic() + timeout_s
 
 
-def _has_last_step(run: RunSettings, record: CommitRecord) -> bool:
-    return (
-        record.settings_hash == run.hash_settings()
-        and record.step == run.options.until_step
-        and record.failure is None
-    )
+def _read_mismatch(settings: CoordinatorSettings, record: CommitRecord) -> Failure | None:
+    """A record has no mismatch, since other machines may compute that step correctly."""
+    bundle, path = settings.run.replayed_bundle, settings.run_directory / REPLAY_RESULT_FILE
+    with suppress(OSError, *DECODE_ERRORS):
+        result = msgspec.json.decode(read_regular_file(path), type=_StoredResult)
+        is_current = bundle and (result.bundle_hash, result.saved_step) == (
+            bundle.bundle_hash,
+            record.step,
+        )
+        if is_current and result.verdict == "mismatch":
+            return Failure(MismatchError.exit_code, result.message)
+    return None
 
 
 def _build_status(run: RunSettings, record: CommitRecord, event_log: bytes) -> Status:

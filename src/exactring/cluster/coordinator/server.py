@@ -180,7 +180,7 @@ async def _serve_requests(
             and settings.run.replay_id
             and not settings.run.expected_machines
         ):
-            replay_end = wait_for_finished_replay(settings.run, candidate, storage, event_log)
+            replay_end = wait_for_finished_replay(settings, candidate, storage, event_log)
             tasks.append(asyncio.create_task(replay_end))
         if settings.run.validation_inputs:
             tasks.append(asyncio.create_task(candidate.validator.run(lambda: candidate.driver)))

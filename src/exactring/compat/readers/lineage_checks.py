@@ -1,6 +1,6 @@
 """The claims of a lineage that `rebuild` checks on the rows, since no dataset hash implies them."""
 
-from collections.abc import Collection
+from collections.abc import Collection, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import replace
 from pathlib import Path
@@ -16,6 +16,7 @@ from exactring.compat.readers.exclusions.key_columns import (
     find_stored_key_values,
     match_stored_keys,
 )
+from exactring.compat.readers.exclusions.other_notations import match_in_other_notations
 from exactring.compat.readers.fitting.row_selection import RowSelector
 from exactring.compat.readers.original import IncludedRows
 from exactring.compat.readers.version_rules import (
@@ -23,16 +24,23 @@ from exactring.compat.readers.version_rules import (
 )
 from exactring.datasets.manifest import ValueRules
 from exactring.datasets.stored_exclusions import (
+    VARIANT_KINDS,
     StoredExclusion,
     StoredExclusions,
     list_dataset_items,
+    merge_exclusions,
+    subtract_items,
 )
 from exactring.datasets.stored_lineage import CellHashes
+from exactring.datasets.stored_notation import ExclusionReading
 from exactring.errors import InputError, MismatchError
 from exactring.ingest.options import PrepareOptions, normalize_name
+from exactring.ingest.rebuild.blank_rows import UnselectedRecord, find_first_unselected
 from exactring.ingest.rebuild.claims import build_retained_error, build_unerased_error
+from exactring.ingest.rebuild.exclusion_options import RecordedFilter
 from exactring.ingest.rebuild.pairing import Pairing
 from exactring.ingest.sources.chunk import Chunk, Mask
+from exactring.ingest.values.text import list_distinct_cells
 from exactring.job.arrays import Int64Array
 from exactring.numerics.sampling.excluded_records import ExcludedRecords
 from exactring.numerics.sampling.ranges import convert_ranges_to_mask
@@ -46,13 +54,14 @@ class LineageChecker:
         pairing: Pairing,
         options: PrepareOptions,
         exclusions: StoredExclusions,
-        filter_columns: list[str],
+        filters: Sequence[RecordedFilter],
         excluded: ExcludedRecords,
         skipped: ExcludedRecords,
         are_rows_deleted: bool,
         unattributed_columns: Collection[str],
         point_range_columns: Collection[str],
         recorded_rows: Int64Array,
+        readings: Mapping[str, ExclusionReading],
     ) -> None:
         """excluded has the records that `prepare` excluded, and skipped also those of the job.
 
@@ -73,12 +82,20 @@ class LineageChecker:
         released = [msgspec.structs.replace(x, kind="released") for x in items if x.kind == "text"]
         self._dataset_items = [*items, *released]
         self._stored_columns = sorted({item.column for item in self._items})
-        self.column_names = sorted({*self._stored_columns, *map(normalize_name, filter_columns)})
-        self.unchecked_columns = {*self.column_names} - {*self._stored_columns}
+        self._filters = [(normalize_name(item.column), item.value_count) for item in filters]
+        self._unrecorded_columns = {name for name, _ in self._filters} - {*self._stored_columns}
+        self._unrecorded_columns |= {
+            normalize_name(item.column) for item in exclusions.items if item.kind == "unrecorded"
+        }
+        self.column_names = sorted({*self._stored_columns, *self._unrecorded_columns})
+        self.unchecked_columns = {*self._unrecorded_columns}
         self.is_finished = False  # if so, a later error concerns the output and not the rows
         self._selectors: dict[tuple[str, bool], RowSelector] = {}
+        self._excluded_selectors: dict[str, RowSelector] = {}  # by column
         self._matchers: dict[str, dict[StoredExclusion, StoredMatcher]] = {}  # by column
         self.unapplied_items: set[StoredExclusion] = set()
+        self._applied_items: set[StoredExclusion] = set()  # that select an excluded cell
+        self._unapplied_records: set[tuple[int, str]] = set()  # of unapplied_items, with the column
         # The records whose cell one of unapplied_items selects.
         self._is_attributed = np.zeros(excluded.record_count * bool(unattributed_columns), np.bool_)
         self._may_have_job_values = False  # that no job_items name
@@ -90,10 +107,8 @@ class LineageChecker:
         self._job_matches: dict[str, dict[int, bytes]] = {name: {} for name in job_columns}
         self._point_range_columns = point_range_columns
         self.variant_records: dict[str, int] = {}  # by such a column, its first trained variant
-        self._recorded_rows = recorded_rows
-        self._original_names = {x.source.name for x in pairing if x.source and x.is_identical}
-        # Source names, each with an excluded record that no recorded exclusion selects.
-        self.unselected_records: set[tuple[str, int]] = set()
+        self._recorded_rows, self._readings = recorded_rows, readings
+        self.unselected_records: set[tuple[UnselectedRecord, str]] = set()  # with the source name
         self._editable_names: set[str] = set()  # of the sources that had an excluded record
         self._visited_names: set[str] = set()
         # By source name, the columns that differ in a way that saving the file may have caused.
@@ -122,7 +137,8 @@ class LineageChecker:
                 continue
             is_job_only = is_selected & ~is_trained
             if is_released and column in self._unattributed_columns and is_job_only.any():
-                self._add_unapplied_items(chunk, column, rules, is_job_only)
+                self.unapplied_items.update(self._find_items(chunk, column, rules, is_job_only))
+                self._unapplied_records.add((start + int(offsets[is_job_only][0]), column))
                 self._is_attributed[start + offsets[is_job_only]] = True
             is_job_only &= column not in self._unattributed_columns
             if column in self._job_matches and is_job_only.any():
@@ -141,28 +157,49 @@ class LineageChecker:
                 self._retained_records.add((start + int(selected[0]), column))
 
     def check_excluded_rows(self, chunk: Chunk, is_excluded: Mask, rules: ValueRules) -> None:
-        if chunk.source_name not in self._original_names or self.unchecked_columns:
-            return
         start, stop = chunk.first_index, chunk.first_index + chunk.row_count
-        rows = np.flatnonzero(
-            is_excluded & ~convert_ranges_to_mask(self._recorded_rows, start, stop)
-        )
-        for column in self._stored_columns:
-            is_selected = np.zeros(len(rows), np.bool_)
-            with suppress(InputError):  # the excluded rows may have invalid cells
+        for name in {*self._unattributed_columns} & {*self._stored_columns}:
+            with suppress(InputError):
+                self._applied_items.update(self._find_items(chunk, name, rules, is_excluded))
+        is_unselected = is_excluded & ~convert_ranges_to_mask(self._recorded_rows, start, stop)
+        for name in self._unrecorded_columns:  # unknown values select all equal cells, or none
+            _, codes = list_distinct_cells(chunk.get_column(name, rules))
+            is_unselected &= np.isin(codes, codes[~is_excluded])
+        for name in self._stored_columns:
+            if is_unselected.any():  # all rows, because the others show whether a cell is rounded
+                is_unselected &= ~self._match_excluded_rows(chunk, name, rules)
+        rows = np.flatnonzero(is_unselected)
+        for name in self._stored_columns:
+            with suppress(InputError):
                 if len(rows) > 0:
-                    is_selected = self._match_rows(
-                        chunk.take_rows(rows), column, rules, checks_cells=False
-                    )
-            rows = rows[~is_selected]
-        if len(rows) > 0:
-            self.unselected_records.add((chunk.source_name, start + int(rows[0])))
+                    column = chunk.take_rows(rows).get_column(name, rules)
+                    items = [item for item in self._items if item.column == name]
+                    rows = rows[~match_in_other_notations(column, items, self._readings.get(name))]
+        names = [*self.column_names, normalize_name(self._options.get_first_target())]
+        if record := find_first_unselected(chunk, rows, start, rules, names):
+            self.unselected_records.add((record, chunk.source_name))
+
+    def _match_excluded_rows(self, chunk: Chunk, name: str, rules: ValueRules) -> Mask:
+        """Unlike _match_rows, it also finds the variants that only reader version 4 selects."""
+        if name not in self._excluded_selectors:
+            selector = RowSelector(
+                self._options, rules, [x for x in self._items if x.column == name]
+            )
+            selector.read_filters(chunk.notation)
+            self._excluded_selectors[name] = selector
+        with suppress(InputError):  # the excluded rows may have invalid cells
+            return self._excluded_selectors[name].match_excluded(replace(chunk, summaries={}))
+        return np.zeros(chunk.row_count, np.bool_)
 
     def finish_checks(self, directory: Path) -> None:
         self.is_finished = True
-        if self._may_have_job_values:  # a job's value 1100 selects the key of the cell +1100
-            values = find_stored_key_values(directory, self._items, self._build_unattributed_mask)
-            self.unapplied_items.update(values)
+        filter_columns = {name for name, count in self._filters if count != 0}
+        for index, column in sorted(self._unapplied_records):
+            is_stored = column in filter_columns and column not in self._unrecorded_columns
+            if is_stored and not self._list_remaining_items(column):
+                self._job_only_records.add((index, column))
+        if self._may_have_job_values:
+            self._add_job_values(directory)
         for column, bitmaps in sorted(self._job_matches.items()):
             if bitmaps:
                 self._check_job_matches(directory, column, bitmaps)
@@ -214,16 +251,37 @@ class LineageChecker:
         """Return the skipped records from start to stop of which no item selects a cell."""
         return self._skipped.build_mask(start, stop) & ~self._is_attributed[start:stop]
 
-    def _add_unapplied_items(
+    def _list_remaining_items(
+        self, name: str, removed: Sequence[StoredExclusion] = ()
+    ) -> list[StoredExclusion]:
+        """Return the items of the column that `prepare` may have had, without removed."""
+        items = subtract_items(self._items, [*self.unapplied_items, *removed])
+        return [item for item in items if item.column == name and item.kind not in VARIANT_KINDS]
+
+    def _add_job_values(self, directory: Path) -> None:
+        """A job's value 1100 selects the key of the cell +1100, which `prepare` would keep.
+
+        A value that may also be the dataset's stays, or its borrower would return a week later.
+        """
+        found = find_stored_key_values(directory, self._items, self._build_unattributed_mask)
+        values = subtract_items(merge_exclusions(found), self._applied_items)
+        for name in {item.column for item in values if self._options.preprocessing is None}:
+            own = [item for item in values if item.column == name]
+            remaining = (x for x in self._list_remaining_items(name, own) if x.kind == "text")
+            value_count = sum(count or 0 for column, count in self._filters if column == name)
+            if sum(len(item.digest_array) for item in remaining) >= value_count:
+                self.unapplied_items.update(own)
+
+    def _find_items(
         self, chunk: Chunk, name: str, rules: ValueRules, is_selected: Mask
-    ) -> None:
-        """`prepare` compared the cells, so it had no item that selects an included one."""
+    ) -> list[StoredExclusion]:
+        """Return the ranges and digests that select a cell of the rows is_selected."""
         if name not in self._matchers:
             self._matchers[name] = {x: StoredMatcher(x) for x in self._items if x.column == name}
         notation = chunk.notation.get_selection_notation().copy_without_history()
         column = replace(chunk, notation=notation, summaries={}).get_column(name, rules)
         column = column.take_rows(np.flatnonzero(is_selected))
-        self.unapplied_items.update(list(find_selecting_items(column, self._matchers[name])))
+        return list(find_selecting_items(column, self._matchers[name]))
 
     def _check_job_matches(self, directory: Path, column: str, bitmaps: dict[int, bytes]) -> None:
         """A job compared the key file and not the cells, so only a match in both is a mismatch."""
@@ -242,20 +300,10 @@ class LineageChecker:
             self._retained_records.add((start + int(is_retained.argmax()), column))
 
     def _match_rows(
-        self,
-        chunk: Chunk,
-        column: str,
-        rules: ValueRules,
-        has_job_items: bool = True,
-        checks_cells: bool = True,
+        self, chunk: Chunk, column: str, rules: ValueRules, has_job_items: bool = True
     ) -> Mask:
         if (key := (column, has_job_items)) not in self._selectors:
             items = self._items if has_job_items else self._dataset_items
             items = [item for item in items if item.column == column]
             self._selectors[key] = RowSelector(self._options, rules, items)
-        selector, chunk = self._selectors[key], replace(chunk, summaries={})
-        return (
-            ~selector.select_rows(chunk).is_included
-            if checks_cells
-            else selector.match_excluded(chunk, checks_cells=False)
-        )
+        return ~self._selectors[key].select_rows(replace(chunk, summaries={})).is_included

@@ -1,5 +1,6 @@
 """The dataset that `rebuild` repeats."""
 
+from collections.abc import Callable
 from dataclasses import replace
 from pathlib import Path
 from typing import Literal, NamedTuple, Protocol
@@ -11,7 +12,7 @@ from exactring.datasets.stored_exclusions import (
     StoredExclusion,
     StoredExclusions,
 )
-from exactring.datasets.stored_lineage import CellHashes
+from exactring.datasets.stored_lineage import CellHashes, DatasetLineage
 from exactring.datasets.stored_notation import CellReading, ExclusionReading, StoredNotation
 from exactring.errors import InputError
 from exactring.ingest.sources.chunk import Chunk, Mask
@@ -53,6 +54,7 @@ class OriginalDataset(NamedTuple):
     excluded_records: ExcludedRecords
     exclusions: StoredExclusions
     checker: RowChecker
+    complete_lineage: Callable[[DatasetLineage], DatasetLineage]  # that of the rebuilt dataset
     row_form: ExcludedRowForm = "unchanged"
     notation: StoredNotation | None = None  # decides what only erased records showed
     cell_readings: dict[str, tuple[CellReading, ...]] | None = None  # of its exclusions

@@ -182,7 +182,7 @@ def prepare_dataset(
             for index, item in enumerate(hashes):
                 records[index] = replace(records[index], cell_hashes=item)
             lineage = build_lineage(hash_manifest(manifest), records, options, dialect)
-            write_lineage(directory, lineage)
+            write_lineage(directory, original.complete_lineage(lineage) if original else lineage)
         package_hash = write_dataset_checksums(directory)
     return PrepareResult(
         hash_manifest(manifest),

@@ -15,16 +15,21 @@ from exactring.datasets.stored_lineage import DatasetLineage
 from exactring.datasets.stored_notation import StoredNotation, read_notation
 from exactring.errors import MismatchError
 from exactring.ingest.options import Dialect, normalize_name
+from exactring.ingest.rebuild.blank_rows import UnselectedRecord
 from exactring.ingest.rebuild.claims import (
     Claims,
     count_rows,
     describe_substitute,
     describe_unchecked_column,
+    describe_unrecorded_exclusion,
     describe_unselected_records,
     keep_blank_rows,
     list_dialects,
 )
-from exactring.ingest.rebuild.exclusion_options import decode_exclusion_options
+from exactring.ingest.rebuild.exclusion_options import (
+    copy_exclusion_options,
+    decode_exclusion_options,
+)
 from exactring.ingest.rebuild.pairing import PairedSource, Pairing
 
 # A lineage without these keys is from reader version 1, and each of its lines was a record.
@@ -52,31 +57,33 @@ class FrozenVerifier:
         notation: StoredNotation | None,
     ) -> None:
         self.claims, self._pairing = claims, pairing
-        # A bundle of an earlier release has no job_items, so its job may have any item on a key.
+        # Before reader version 4 a bundle had no job_items, so its job may have any item on a key.
         self._unattributed_columns = {
             key.name
             for key in claims.manifest.key_columns
-            if claims.has_job_exclusions and not key.kind
+            if claims.has_job_exclusions and not key.kind and claims.dialect.reader_version < 4
         }
+        stored, exclusions = read_notation(claims.directory), self._remove_job_items()
         self._checker = checker = LineageChecker(
             pairing,
             claims.options,
             claims.exclusions,
-            [item.column for item in decode_exclusion_options(claims.lineage).excluded_filters],
+            decode_exclusion_options(claims.lineage).excluded_filters,
             claims.excluded,
             claims.skipped,
             form == "absent",
             self._unattributed_columns,
             self._list_point_range_columns(),
             decode_exclusion_options(claims.lineage).merge_rows(),
+            stored.exclusion_readings or {},
         )
-        stored, exclusions = read_notation(claims.directory), self._remove_job_items()
         readings = stored.cell_readings or None, stored.exclusion_readings or None
         self.original = OriginalDataset(
             claims.lineage.dataset_hash,
             claims.excluded,
             exclusions,
             checker,
+            self._complete_lineage,
             form,
             notation,
             *readings,
@@ -86,12 +93,25 @@ class FrozenVerifier:
     def is_finished(self) -> bool:
         return self._checker.is_finished
 
+    def list_omissions(self) -> list[str]:
+        """Describe the input that the dataset lacks, although its lineage does not say so."""
+        if decode_exclusion_options(self.claims.lineage).are_rows_abbreviated:
+            return []
+        return [
+            describe_unrecorded_exclusion(item.record.name, row.record_index, not item.is_identical)
+            for item, row in self._list_unselected_records()
+            if not row.is_blank or (item.is_identical and not _may_be_erased(self.claims))
+        ]
+
     def list_warnings(self) -> list[str]:
         """Return what a success does not prove."""
         checker, edited = self._checker, (item for item in self._pairing if not item.is_identical)
         warnings = [describe_substitute(item, self._describe_rows(item)) for item in edited]
-        first_records = dict(sorted(checker.unselected_records, reverse=True))
-        warnings += itertools.starmap(describe_unselected_records, sorted(first_records.items()))
+        warnings += (
+            describe_unselected_records(item.record.name, row.record_index)
+            for item, row in self._list_unselected_records()
+            if item.is_identical or not row.is_blank
+        )
         warnings += map(describe_unchecked_column, sorted(checker.unchecked_columns))
         warnings += [
             f"an exclusion on column {name!r} would select record {index} in `prepare`, but not as "
@@ -104,6 +124,20 @@ class FrozenVerifier:
             for name, index in checker.variant_records.items()
         ]
         return warnings
+
+    def _list_unselected_records(self) -> list[tuple[PairedSource, UnselectedRecord]]:
+        """Return the least such record of each file."""
+        rows = {name: row for row, name in sorted(self._checker.unselected_records, reverse=True)}
+        return [
+            (x, rows[x.source.name]) for x in self._pairing if x.source and x.source.name in rows
+        ]
+
+    def _complete_lineage(self, lineage: DatasetLineage) -> DatasetLineage:
+        """Without the original's exclusion options, the rebuilt dataset would fail its audit."""
+        is_erased = _may_be_erased(self.claims) or not all(x.is_identical for x in self._pairing)
+        sources = [msgspec.structs.replace(x, is_substitute=is_erased) for x in lineage.sources]
+        options = lineage.options | copy_exclusion_options(self.claims.lineage)
+        return msgspec.structs.replace(lineage, sources=sources, options=options)
 
     def _describe_rows(self, item: PairedSource) -> str:
         if item.source and (names := self._checker.unproved_columns.get(item.source.name)):
@@ -150,8 +184,7 @@ def list_frozen_attempts(
     """Yield each way to read the files of pairing."""
     forms: list[ExcludedRowForm] = ["unchanged"]
     notations: list[StoredNotation | None] = [None]
-    # The recorded files of a dataset from `rebuild` may already have been erased.
-    if not all(item.is_identical for item in pairing) or _is_rebuilt(claims):
+    if not all(item.is_identical for item in pairing) or _may_be_erased(claims):
         forms, stored = (
             _list_row_forms(claims, pairing, worker_count),
             read_notation(claims.directory),
@@ -182,8 +215,13 @@ def _list_row_forms(
     return forms
 
 
+def _may_be_erased(claims: Claims) -> bool:
+    """The recorded files of a dataset from `rebuild` may already have been erased."""
+    return _is_rebuilt(claims) or any(item.is_substitute for item in claims.lineage.sources)
+
+
 def _is_rebuilt(claims: Claims) -> bool:
-    """The lineage of a dataset from `rebuild` names no exclusion for its excluded records."""
+    """A lineage from an earlier release's `rebuild` names no exclusion for its excluded records."""
     recorded = decode_exclusion_options(claims.lineage)
     has_excluded_records = claims.excluded.included_count < claims.excluded.record_count
     return has_excluded_records and not (recorded.excluded_filters or recorded.excluded_rows)

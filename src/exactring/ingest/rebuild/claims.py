@@ -43,8 +43,11 @@ class Claims(NamedTuple):
     has_job_exclusions: bool
 
     @property
-    def may_omit_input(self) -> bool:
-        """The `rebuild` of release 0.2.0 recorded no exclusion option, and no unread file."""
+    def may_be_rebuilt(self) -> bool:
+        """The `rebuild` of releases up to 0.2.0 recorded no exclusion option, and no substitute.
+
+        Any lender can claim that, so it excuses only records that the files no longer have.
+        """
         recorded = decode_exclusion_options(self.lineage)
         has_options = recorded.excluded_filters or recorded.excluded_rows
         return self.lineage.exactring_version in ("0.1.0", "0.2.0") and not has_options
@@ -136,6 +139,14 @@ def describe_unselected_records(source_name: str, first_index: int) -> str:
     return (
         f"the dataset excludes records of {source_name!r}, from record {first_index} on, that no "
         "recorded exclusion selects. That is expected only if they were erased before it was made"
+    )
+
+
+def describe_unrecorded_exclusion(source_name: str, index: int, may_be_erased: bool) -> str:
+    advice = " (to erase it, blank its cell in the exclusion's column)" * may_be_erased
+    return (
+        f"the dataset excludes record {index} of {source_name!r}, but no exclusion in "
+        f"{LINEAGE_NAME} selects it{advice}"
     )
 
 

@@ -2,6 +2,7 @@
 
 import os
 from collections.abc import Sequence
+from pathlib import Path
 
 from exactring.datasets.stored_lineage import TableSnapshot
 from exactring.errors import InputError
@@ -17,7 +18,7 @@ def list_input_files(
     inputs: listing.Inputs, recorded: Sequence[TableSnapshot], snapshot: int | str | None
 ) -> list[tuple[Source, bool]]:
     """Return each file, and whether `prepare` would read it. snapshot replaces the recorded one."""
-    paths = list(map(parse_path, [inputs] if isinstance(inputs, str | os.PathLike) else inputs))
+    paths = _list_paths(inputs)
     # A directory of Parquet files may have become a table since `prepare`.
     tables = listing.find_tables(paths) if recorded or snapshot is not None else {}
     # The lineage does not record a table that had no files.
@@ -56,14 +57,26 @@ def list_input_files(
 
 
 def find_original_names(
-    files: Sequence[tuple[Source, bool]], recorded: Sequence[TableSnapshot]
+    inputs: listing.Inputs, files: Sequence[tuple[Source, bool]], recorded: Sequence[TableSnapshot]
 ) -> dict[str, str]:
-    """Return the recorded names of the files that a later Delta version has rewritten."""
+    """Return the recorded names of the files that a later snapshot has rewritten."""
     snapshot = next((x.snapshot_file.snapshot for x, _ in files if x.snapshot_file), None)
-    if snapshot is None or [snapshot.format, *(x.format for x in recorded)] != ["delta", "delta"]:
+    if snapshot is None or [snapshot.format] != [item.format for item in recorded]:
         return {}
-    versions = map(listing.parse_snapshot_id, (recorded[0].snapshot_id, snapshot.snapshot_id))
-    return delta_log.find_original_names(parse_path(snapshot.location), *versions)
+    if snapshot.snapshot_id == recorded[0].snapshot_id:
+        return {}
+    earlier, later = map(listing.parse_snapshot_id, (recorded[0].snapshot_id, snapshot.snapshot_id))
+    if snapshot.format == "delta":
+        return delta_log.find_original_names(parse_path(snapshot.location), earlier, later)
+    from exactring.ingest.rebuild import iceberg_history  # it needs pyiceberg
+
+    paths = _list_paths(inputs)
+    path = paths[min(listing.find_tables(paths))]  # --snapshot needs exactly one table
+    return iceberg_history.find_original_names(path.absolute(), earlier, later)
+
+
+def _list_paths(inputs: listing.Inputs) -> list[Path]:
+    return list(map(parse_path, [inputs] if isinstance(inputs, str | os.PathLike) else inputs))
 
 
 def describe_snapshots(snapshots: Sequence[TableSnapshot]) -> str:

@@ -4,6 +4,7 @@ import dataclasses
 import itertools
 from collections import defaultdict
 from collections.abc import Iterator, Mapping, Sequence
+from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
 
@@ -11,7 +12,8 @@ import msgspec
 
 from exactring.datasets.stored_lineage import LINEAGE_NAME, SourceRecord, redact_source
 from exactring.engines.engine import Engine
-from exactring.errors import MismatchError
+from exactring.errors import InputError, MismatchError
+from exactring.ingest.sources.arrow_reader import read_footer
 from exactring.ingest.sources.file_hashes import SourceHasher, get_file_size
 from exactring.ingest.sources.listing import (
     Source,
@@ -20,6 +22,7 @@ from exactring.ingest.sources.listing import (
 
 # A lineage hides partition values, so several files may fit, and each choice costs a `prepare`.
 MAX_PAIRING_COUNT = 32
+_MAX_PERMUTED_COUNT = 4  # of files, whose orders are fewer than MAX_PAIRING_COUNT
 
 
 class PairedSource(NamedTuple):
@@ -86,6 +89,22 @@ class SourceMatcher:
             if is_edited and (replacements := self._find_edited_files(chosen, unused)):
                 yield self._build_pairing(chosen | replacements)
 
+    def find_merged_records(self) -> list[SourceRecord]:
+        """Return the records that a later snapshot may have merged or split, which fit no file."""
+        names = {Path(item.name).name for item in self._actual}
+        hashes = {item.sha256 for item in self._actual}
+        absent = [
+            item
+            for item in self._records
+            if item.included_count
+            and item.sha256 not in hashes
+            and Path(item.name).name not in names
+        ]
+        recorded_names = {Path(item.name).name for item in self._records}
+        added = (self._actual[index] for index in self._substitutes)
+        row_count = sum(x.row_count or 0 for x in added if Path(x.name).name not in recorded_names)
+        return absent if row_count >= sum(item.included_count or 0 for item in absent) else []
+
     def _find_edited_files(self, chosen: _Choice, unused: list[int]) -> _Choice:
         """Return the files of unused that have the name of a record with an identical file.
 
@@ -109,7 +128,7 @@ class SourceMatcher:
         for index, item in enumerate(self._actual):
             by_hash[item.sha256].append(index)
         for index in self._substitutes:
-            for key in _list_location_keys(self._actual[index]):
+            for key in _list_edit_keys(self._actual[index], self._actual[index].row_count):
                 by_key[key].append(index)
         matches = []
         for index, record in enumerate(self._records):
@@ -121,10 +140,10 @@ class SourceMatcher:
             if copies:
                 self._groups[self._find_closest(record, copies)].append(index)
             else:
-                matches.append((index, keys))
+                matches.append((index, _list_edit_keys(record, record.included_count)))
         # A file that fits a record by a more specific key is not offered to the other records.
         claimed: set[int] = set()
-        for level in range(3):
+        for level in range(4):
             found = {
                 index: [i for i in by_key[keys[level]] if i not in claimed]
                 for index, keys in matches
@@ -149,8 +168,11 @@ class SourceMatcher:
 
     def _list_choices(self, files: tuple[int, ...], records: list[int]) -> Iterator[_Choice]:
         """The files keep the order of the inputs, or else that of their paths."""
-        by_path = tuple(sorted(files, key=lambda index: self._files[index].name))
-        for order in dict.fromkeys((files, by_path)):
+        orders = [files, tuple(sorted(files, key=lambda index: self._files[index].name))]
+        is_rewritten = files[0] in self._substitutes and self._files[files[0]].snapshot_file
+        if is_rewritten and len(files) == len(records) <= _MAX_PERMUTED_COUNT:
+            orders += itertools.permutations(files)  # their names are random
+        for order in dict.fromkeys(orders):
             if len(order) >= len(records):
                 for chosen in itertools.combinations(order, len(records)):
                     yield dict(zip(records, chosen, strict=True))
@@ -200,8 +222,14 @@ def guess_pairing(
 
 
 def _describe_file(source: Source) -> SourceRecord:
+    """The result has a row_count only for a file of a table."""
     with SourceHasher([source], 1) as hasher:
-        return redact_source(hasher.list_records()[0])
+        record = redact_source(hasher.list_records()[0])
+    if source.snapshot_file:
+        with suppress(InputError):  # the scan reports it, unless the file is not needed
+            row_count = sum(count for count, _ in read_footer(source)[1]) - record.deleted_count
+            return msgspec.structs.replace(record, row_count=row_count)
+    return record
 
 
 def _rename_record(record: SourceRecord, names: Mapping[str, str]) -> SourceRecord:
@@ -218,6 +246,12 @@ def _list_location_keys(record: SourceRecord) -> tuple[object, ...]:
     """Return what an edited copy of the file may have kept, the most specific first."""
     partitions, name = _list_partitions(record), Path(record.name).name
     return (partitions, name), partitions, name
+
+
+def _list_edit_keys(record: SourceRecord, row_count: int | None) -> tuple[object, ...]:
+    """Like _list_location_keys, and for a table's rewritten file also its count of rows."""
+    location, partitions, name = _list_location_keys(record)
+    return location, row_count and (partitions, row_count), partitions, name
 
 
 def _list_partitions(record: SourceRecord) -> tuple[str, ...]:

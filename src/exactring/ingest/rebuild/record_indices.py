@@ -7,8 +7,10 @@ from typing import NamedTuple
 import numpy as np
 import pyarrow as pa
 
+from exactring.datasets.manifest import ValueRules
 from exactring.errors import InputError
 from exactring.ingest.keys.selection import Selection
+from exactring.ingest.rebuild.blank_rows import UnselectedRecord, find_first_unselected
 from exactring.ingest.sources.chunk import Chunk, Mask
 from exactring.job.arrays import Int64Array
 from exactring.numerics.sampling.excluded_records import ExcludedRecords
@@ -58,11 +60,16 @@ class RecordLocator(NamedTuple):
         return mask
 
     def find_unselected_record(
-        self, chunk: Chunk, match_included_rows: Callable[[Chunk], Mask]
-    ) -> int | None:
-        """Return the first excluded record with a row in chunk that no recorded exclusion selects.
+        self,
+        chunk: Chunk,
+        match_included_rows: Callable[[Chunk], Mask],
+        rules: ValueRules,
+        blanked_columns: Sequence[str],
+    ) -> UnselectedRecord | None:
+        """Return the least excluded record with a row in chunk that no recorded exclusion selects.
 
-        match_included_rows applies the recorded exclusions by value.
+        match_included_rows applies the recorded exclusions by value. A blank cell in one of
+        blanked_columns shows an erasure.
         """
         layout = self.layouts[chunk.cursor.source_index]
         if not (layout.has_excluded_rows and self.has_exclusions):
@@ -73,7 +80,7 @@ class RecordLocator(NamedTuple):
         is_unselected = is_unselected & ~convert_ranges_to_mask(self.recorded_rows, start, stop)
         if len(rows := np.flatnonzero(is_unselected)) > 0:
             rows = rows[match_included_rows(chunk.take_rows(rows))]
-        return start + int(rows[0]) if len(rows) > 0 else None
+        return find_first_unselected(chunk, rows, start, rules, blanked_columns)
 
     def locate_records(self, chunk: Chunk) -> IncludedRecords:
         records = chunk.record_range or self.find_records(chunk)

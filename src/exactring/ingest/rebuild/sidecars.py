@@ -13,15 +13,16 @@ from exactring.datasets.stored_schema import SCHEMA_NAME, read_schema
 from exactring.errors import InputError
 from exactring.ingest.rebuild.claims import Claims, FalseLineageError
 from exactring.ingest.rebuild.pairing import Pairing
+from exactring.object_store import is_present
 
 _COLUMN_FIELDS = "feature_kinds", "column_decimal_marks", "text_marks", "date_orders"
+_SHOWN_FIELDS = "feature_kinds", "column_decimal_marks", "date_orders"  # `prepare` omits none
 
 
 def compare_sidecars(claims: Claims, pairing: Pairing, directory: Path) -> list[str]:
     """Return a warning for each file of the rebuilt dataset in directory that differs.
 
-    Raises FalseLineageError instead if the input has the bytes that the package was made from, and
-    contradicts it.
+    Raises FalseLineageError instead if each file has its recorded hash, and they contradict it.
     """
     paths, dataset_hash = (claims.directory, directory), claims.lineage.dataset_hash
     try:
@@ -31,34 +32,34 @@ def compare_sidecars(claims: Claims, pairing: Pairing, directory: Path) -> list[
         if isinstance(error.__cause__, OSError):
             raise
         raise FalseLineageError(str(error)) from error
-    has_distributions = stored is not None or (claims.directory / PACKAGE_NAME).exists()
+    has_distributions = stored is not None or is_present(claims.directory / PACKAGE_NAME)
     names = [DISTRIBUTIONS_NAME] * (has_distributions and stored != rebuilt)
     # Excluded cells and compared columns may have shown a notation that a rebuild does not see.
     keys = (expected.keys() & actual.keys()) - {"missing_value_mark"}
-    names += [SCHEMA_NAME] * any(expected[key] != actual[key] for key in keys)
-    package = read_bundle_package(BundleFiles(claims.directory.parent))
-    # A run keeps its first package if its dataset is prepared again from other files.
-    recorded_files = build_package(claims.manifest, {}, claims.lineage).training_files
-    is_same_input = package.training_files == recorded_files
-    if names and is_same_input and all(item.is_identical for item in pairing):
+    keys |= {key for key in actual if key == "decimal_mark" or key[0] in _SHOWN_FIELDS}
+    keys |= {key for key in expected if key[0] == "feature_kinds"}
+    names += [SCHEMA_NAME] * any(expected.get(key) != actual.get(key) for key in keys)
+    if names and all(item.is_identical for item in pairing):
         raise FalseLineageError(
             f"the source files give another {names[0]} than the bundle has, so the model would "
             "read or check new rows differently"
         )
-    warnings = [
+    return [
         f"these files give another {name} than the bundle has, so that is not proved. It is "
         "expected if they were saved in another notation"
         for name in sorted({*names, *[SCHEMA_NAME] * (expected != actual)})
     ]
-    if not is_same_input:
-        warnings.append(
-            f"{PACKAGE_NAME} names other training files than {LINEAGE_NAME}. That is expected only "
-            "if the run's dataset was prepared again from other files"
-        )
-    return warnings
 
 
-def _read_feature_notation(directory: Path) -> dict[object, Any]:
+def compare_training_files(claims: Claims) -> list[str]:
+    """Return a message if the package was made from other files than those of the lineage."""
+    package = read_bundle_package(BundleFiles(claims.directory.parent))
+    if package.training_files == build_package(claims.manifest, {}, claims.lineage).training_files:
+        return []
+    return [f"{PACKAGE_NAME} has other training_files than {LINEAGE_NAME}"]
+
+
+def _read_feature_notation(directory: Path) -> dict[Any, Any]:
     """Return the schema's fields that are set, with an item for each feature of those by column."""
     schema = read_schema(directory)
     fields = msgspec.structs.asdict(schema)

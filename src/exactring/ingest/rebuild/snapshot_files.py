@@ -2,6 +2,7 @@
 
 from collections import Counter
 from collections.abc import Mapping, Sequence
+from typing import NamedTuple
 
 from msgspec import UNSET
 from msgspec.structs import replace
@@ -13,11 +14,17 @@ from exactring.ingest.rebuild.pairing import Pairing
 from exactring.ingest.sources.source import Source
 
 
-def count_unread_files(claims: Claims, pairing: Pairing, files: Sequence[Source]) -> dict[str, int]:
-    """Return by location the count of a table's files that pairing lacks, unless it is 0.
+class UnreadFiles(NamedTuple):
+    counts: dict[str, int]  # by location, of a table's files that the pairing lacks; never 0
+    omissions: list[str]
 
-    Raises MismatchError if the lineage records that snapshot, and other files than it has.
+
+def count_unread_files(claims: Claims, pairing: Pairing, files: Sequence[Source]) -> UnreadFiles:
+    """Raises MismatchError if the lineage records a table's snapshot, and other files than it has.
+
+    An earlier `rebuild --snapshot` wrote such a lineage, so there it is an omission instead.
     """
+    omissions = []
     paired = [_identify_table(item.source) for item in pairing]
     file_counts, unread_counts = Counter(filter(None, map(_identify_table, files))), {}
     for (location, snapshot_id), file_count in file_counts.items():
@@ -31,12 +38,14 @@ def count_unread_files(claims: Claims, pairing: Pairing, files: Sequence[Source]
             unread_count == (item.unread_count or 0) and _are_sources(item, indices)
             for item in recorded
         )
-        if recorded and not is_as_recorded and not claims.may_omit_input:
-            raise MismatchError(
+        if recorded and not is_as_recorded:
+            omissions.append(
                 f"snapshot {snapshot_id} of {location} has {file_count} files, but {LINEAGE_NAME} "
                 f"lists {recorded[0].source_count} for it, and {len(paths)} are in both"
             )
-    return unread_counts
+    if omissions and not claims.may_be_rebuilt:
+        raise MismatchError(omissions[0])
+    return UnreadFiles(unread_counts, omissions)
 
 
 def add_unread_counts(

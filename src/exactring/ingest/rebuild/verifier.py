@@ -1,6 +1,7 @@
 """One attempt to rebuild a dataset of format 4, and its checks. They raise MismatchError."""
 
 import itertools
+from collections import Counter
 from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
 
@@ -9,7 +10,7 @@ from msgspec import UNSET
 from msgspec.structs import replace
 
 from exactring.datasets.manifest import KeyType, Manifest, hash_manifest
-from exactring.datasets.stored_exclusions import list_dataset_items
+from exactring.datasets.stored_exclusions import list_dataset_items, merge_exclusions
 from exactring.datasets.stored_lineage import LINEAGE_NAME, DatasetLineage, SourceRecord
 from exactring.errors import MismatchError
 from exactring.ingest.cells.hash_trees import RANGE_ENTRY
@@ -18,6 +19,7 @@ from exactring.ingest.keys.added_tables import resolve_added_columns
 from exactring.ingest.keys.job_keys import match_job_items
 from exactring.ingest.keys.plan import CarriedExclusions
 from exactring.ingest.options import Dialect, normalize_name
+from exactring.ingest.rebuild.blank_rows import UnselectedRecord
 from exactring.ingest.rebuild.cell_comparison import (
     Difference,
     clip_differences,
@@ -32,15 +34,23 @@ from exactring.ingest.rebuild.claims import (
     count_rows,
     describe_substitute,
     describe_unchecked_column,
+    describe_unrecorded_exclusion,
     describe_unselected_records,
     keep_blank_rows,
     list_dialects,
 )
-from exactring.ingest.rebuild.exclusion_options import decode_exclusion_options
+from exactring.ingest.rebuild.exclusion_options import (
+    copy_exclusion_options,
+    decode_exclusion_options,
+)
 from exactring.ingest.rebuild.pairing import Pairing
 from exactring.ingest.rebuild.record_indices import RecordLocator, SourceLayout
-from exactring.ingest.rebuild.sidecars import compare_sidecars
-from exactring.ingest.rebuild.snapshot_files import add_unread_counts, count_unread_files
+from exactring.ingest.rebuild.sidecars import compare_sidecars, compare_training_files
+from exactring.ingest.rebuild.snapshot_files import (
+    UnreadFiles,
+    add_unread_counts,
+    count_unread_files,
+)
 from exactring.ingest.sources.source import Source
 
 
@@ -50,14 +60,16 @@ class RebuildVerifier:
         claims: Claims,
         pairing: Pairing,
         locator: RecordLocator,
-        unread_counts: Mapping[str, int],
+        unread: UnreadFiles,
     ) -> None:
-        """unread_counts is of count_unread_files."""
-        self._unread_counts = unread_counts
+        self._unread_counts = unread.counts
+        self._omissions = [*unread.omissions]
         self.claims, self.locator, self._pairing = claims, locator, pairing
         self.is_finished = False  # if so, a later InputError concerns the output and not the rows
         self._differences: list[Difference] = []
+        self._has_rewritten_files = False  # of a table; a deletion vector keeps the order
         self._sidecar_warnings: list[str] = []
+        self._package_omissions: list[str] = []
         self._unproved_records: dict[int, int] = {}  # by the index in pairing
 
     def get_carried_exclusions(self) -> CarriedExclusions:
@@ -89,14 +101,13 @@ class RebuildVerifier:
             for index, item in enumerate(self._pairing)
             if item.source
         )
-        options = {x: original.options.get(x, []) for x in ("excluded_filters", "excluded_rows")}
         return replace(
             lineage,
             sources=[
                 replace(item, is_substitute=is_substitute)
                 for item, is_substitute in zip(lineage.sources, are_substitutes, strict=True)
             ],
-            options=lineage.options | options,
+            options=lineage.options | copy_exclusion_options(original),
             snapshots=add_unread_counts(lineage.snapshots, self._unread_counts),
             keeps_blank_rows=self.locator.keeps_blank_rows,
             exclusion_counts=tuple(counts),
@@ -125,17 +136,26 @@ class RebuildVerifier:
                     f"included records, expected {layout.row_count} with "
                     f"{item.record.included_count}"
                 )
+            self._has_rewritten_files |= (
+                bool(source.snapshot_file) and actual.sha256 != item.record.sha256
+            )
             sources.append(replace(actual, records=item.record.records))
         expected = self.claims.lineage.cell_hashes
         assert expected is not None
         actual_hashes = hashes.summarize_cells(expected.range_stops)
         self._differences = find_differences(expected, actual_hashes)
         for (record, _, is_identical), source in present:
-            differences = [] if is_identical else self._list_differences(record)
+            differences = self._list_differences(record)
+            if is_identical:  # its hash does not cover its directory
+                names = {*map(normalize_name, source.partition_values)} & expected.columns.keys()
+                differences = [x for x in differences if x.column in names and x.is_edit]
+                if differences and all(item.is_identical for item in self._pairing):
+                    raise MismatchError(f"{describe_differences(differences)} differ")
+                continue
             is_erasable = record.included_count != len(_get_records(record))
             if edits := [item for item in differences if item.is_edit or not is_erasable]:
                 raise MismatchError(self._describe_edits(edits))
-            if not (is_identical or is_erasable):
+            if not is_erasable:
                 raise build_unerased_error(source, record.sha256)
         return hashes._replace(sources=sources)
 
@@ -163,52 +183,58 @@ class RebuildVerifier:
                 column, index, claims.skipped.build_mask(index, index + 1)[0]
             )
         self._sidecar_warnings = compare_sidecars(claims, self._pairing, directory)
-        job_items = claims.exclusions.job_items or ()
+        self._package_omissions = compare_training_files(claims)
+        # Only a job has rows among its items, whether or not job_items says so.
+        rows = (item for item in list_dataset_items(claims.exclusions) if item.kind == "rows")
+        job_items = merge_exclusions([*(claims.exclusions.job_items or ()), *rows])
         for column in sorted({item.column for item in job_items}):
             for start, is_match in match_job_items(directory, column, job_items, part_directory):
                 is_match &= ~claims.skipped.build_mask(start, start + len(is_match))
                 if is_match.any():
                     raise build_retained_error(column, start + int(is_match.argmax()), False)
 
-    def check_excluded_records(self, unselected: Sequence[Mapping[int, int]]) -> None:
-        """Check that a recorded exclusion selects each excluded record.
+    def check_excluded_records(self, unselected: Sequence[Mapping[int, UnselectedRecord]]) -> None:
+        """Add an omission for each file with an excluded record that no recorded exclusion selects.
 
         unselected has the result of each scan. An erased record has no cells to compare, so only
         the lineage's counts can account for it.
         """
         claims, record_count = self.claims, self.claims.manifest.record_count
         indices = [index for index, item in enumerate(self._pairing) if item.source]
-        found = {indices[x]: record for part in reversed(unselected) for x, record in part.items()}
+        items = sorted((item for part in unselected for item in part.items()), reverse=True)
+        found = {indices[source_index]: record for source_index, record in items}
         layouts, stop_index = dict(zip(indices, self.locator.layouts, strict=True)), 0
         for index, (record, _, is_identical) in enumerate(self._pairing):
-            records = _get_records(record)
+            records, row = _get_records(record), found.get(index)
             excluded_count = len(records) - (record.included_count or 0)
-            if not is_identical:
-                found.pop(index, None)
+            recorded_count = self._count_recorded_exclusions(index)
+            first_index = row.record_index if row and is_identical else None
             # A file with its hash has a row for each record, and each record has a file.
             if is_identical and not layouts[index].has_excluded_rows:
-                found[index] = records.start
+                first_index = records.start
             is_last = index + 1 == len(self._pairing)
             if stop_index < records.start or (is_last and records.stop < record_count):
-                found[index] = stop_index if stop_index < records.start else records.stop
+                first_index = stop_index if stop_index < records.start else records.stop
             stop_index = records.stop
-            is_counted = is_identical or excluded_count <= self._count_recorded_exclusions(index)
-            if is_counted and index not in found:
-                continue
-            first_index = found.get(index, records.start)
-            if record.is_substitute or claims.may_omit_input:
-                self._unproved_records[index] = first_index
-            elif index in found:
-                raise FalseLineageError(
-                    f"the dataset excludes record {first_index} of {record.name!r}, but no "
-                    f"exclusion in {LINEAGE_NAME} selects it"
-                )
-            else:
-                raise FalseLineageError(
+            is_counted = is_identical or excluded_count <= recorded_count
+            is_rebuilt = record.is_substitute or claims.may_be_rebuilt
+            if not (is_counted or is_rebuilt):
+                self._omissions.append(
                     f"the dataset excludes {excluded_count} records of {record.name!r}, but the "
-                    f"exclusions in {LINEAGE_NAME} account for "
-                    f"{self._count_recorded_exclusions(index)}"
+                    f"exclusions in {LINEAGE_NAME} account for {recorded_count}"
                 )
+            elif row and not row.is_blank:
+                self._omissions.append(
+                    describe_unrecorded_exclusion(record.name, row.record_index, not is_identical)
+                )
+            elif first_index is not None and not is_rebuilt:
+                self._omissions.append(
+                    describe_unrecorded_exclusion(record.name, first_index, may_be_erased=False)
+                )
+            elif first_index is not None:
+                self._unproved_records[index] = first_index
+            elif not is_counted:
+                self._unproved_records[index] = records.start
 
     def _count_recorded_exclusions(self, source_index: int) -> int:
         records = _get_records(self._pairing[source_index].record)
@@ -218,6 +244,25 @@ class RebuildVerifier:
         return int((rows[:, 1] - rows[:, 0]).sum()) + sum(
             sum(item.record_counts[source_index : source_index + 1]) for item in counts
         )
+
+    def may_be_reordered(self) -> bool | None:
+        """Return whether the writer of a table may have caused each difference of cells.
+
+        Another order of rows changes nearly all columns, and an update few. None: no cell differs.
+        """
+        if not (self._differences and (hashes := self.claims.lineage.cell_hashes)):
+            return None
+        counts = Counter(item.start for item in self._differences)
+        filled_counts = sum(
+            np.frombuffer(entries, RANGE_ENTRY)["filled_count"] > 0
+            for entries in hashes.columns.values()
+        )
+        starts = dict(zip([0, *hashes.range_stops[:-1]], np.ravel(filled_counts), strict=True))
+        return self._has_rewritten_files and all(2 * n > starts[x] for x, n in counts.items())
+
+    def list_omissions(self) -> list[str]:
+        """Describe the input of the dataset or package that its lineage does not record."""
+        return [*self._omissions, *self._package_omissions]
 
     def list_warnings(self) -> list[str]:
         """Return what a success does not prove."""
@@ -275,10 +320,10 @@ def list_attempts(
 ) -> Iterator[tuple[Dialect, RebuildVerifier]]:
     """Yield each way to read the files of pairing. files has all inputs."""
     _check_lineage(claims)
-    unread_counts = count_unread_files(claims, pairing, files)
+    unread = count_unread_files(claims, pairing, files)
     locator = _locate_records(claims, pairing, worker_count, scheduler)
     for dialect in list_dialects(claims, pairing):
-        verifier = RebuildVerifier(claims, pairing, locator, unread_counts)
+        verifier = RebuildVerifier(claims, pairing, locator, unread)
         yield keep_blank_rows(dialect) if locator.keeps_blank_rows else dialect, verifier
 
 

@@ -22,6 +22,7 @@ from exactring.ingest.keys.selection import (
 from exactring.ingest.plan.new_input import refuse_ambiguous_categories
 from exactring.ingest.plan.read_plan import ReadPlan
 from exactring.ingest.plan.selection_evidence import list_notations
+from exactring.ingest.rebuild.blank_rows import UnselectedRecord
 from exactring.ingest.rebuild.record_indices import (
     IncludedRecords,
     RecordLocator,
@@ -68,8 +69,8 @@ class ScanPlan:
             return self.locator.match_included_rows(chunk)
         return match_included_rows(self.key_plan, self.read_plan.rules, chunk)
 
-    def find_unselected_record(self, chunk: Chunk) -> int | None:
-        """In a rebuild, return the first excluded record that no recorded exclusion selects."""
+    def find_unselected_record(self, chunk: Chunk) -> UnselectedRecord | None:
+        """In a rebuild, return the least excluded record that no recorded exclusion selects."""
 
         def match_rows(excluded: Chunk) -> Mask:
             # The excluded cells may have decided their own notation, and whether t is a Boolean.
@@ -83,7 +84,11 @@ class ScanPlan:
                     is_included &= match_included_rows(plan, rules, rows, is_rebuild=True)
             return is_included
 
-        return self.locator.find_unselected_record(chunk, match_rows) if self.locator else None
+        if self.locator is None:
+            return None
+        names = [x.name for x in self.key_plan.columns if x.compares_keys or x.excludes_missing]
+        names += [] if self.target_plan else [self.label]  # other targets may be missing
+        return self.locator.find_unselected_record(chunk, match_rows, self.read_plan.rules, names)
 
     def select_records(
         self, chunk: Chunk, refuses_cells: bool = True

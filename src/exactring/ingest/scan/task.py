@@ -36,6 +36,7 @@ from exactring.ingest.keys.evidence import KeyEvidence
 from exactring.ingest.keys.selection import Selection
 from exactring.ingest.plan.evidence import ReadEvidence, gather_evidence, merge_evidence
 from exactring.ingest.plan.split_reader import read_split
+from exactring.ingest.rebuild.blank_rows import UnselectedRecord
 from exactring.ingest.rebuild.record_indices import split_long_chunks
 from exactring.ingest.scan.downloads import record_downloads
 from exactring.ingest.scan.parsed_rows import (
@@ -73,7 +74,7 @@ class ScanResult(msgspec.Struct, kw_only=True):
     weight_errors: tuple[np.ndarray, np.ndarray]  # the sums and extremes of WeightRounding
     sample_ranks: np.ndarray  # by numeric feature, the highest result of write_candidates
     written_key_count: int = 0
-    unselected_records: dict[int, int] = {}  # by source index, of find_unselected_record
+    unselected_records: dict[int, UnselectedRecord] = {}  # the least, by source index
     excluded_missing_counts: np.ndarray  # by categorical feature; only with --preprocessing
 
 
@@ -101,7 +102,7 @@ class _ChunkResult(NamedTuple):
     sample_ranks: Int64Array | int
     excluded_missing_counts: Int64Array | int
     cells: CellTree
-    unselected_record: int | None
+    unselected_record: UnselectedRecord | None
 
 
 def scan_splits(path: Path, plan: ScanPlan, indices: range, max_cache_bytes: int) -> ScanResult:
@@ -189,7 +190,8 @@ class _Scanner:
                 self._add_counts(item)
                 if item.unselected_record is not None:
                     source_index = self._plan.read_plan.splits[index].source_index
-                    result.unselected_records.setdefault(source_index, item.unselected_record)
+                    earlier = result.unselected_records.get(source_index, item.unselected_record)
+                    result.unselected_records[source_index] = min(earlier, item.unselected_record)
                 if result.searched_count > diagnosis.MAX_ROW_COUNT:
                     return False
                 if not result.problems:

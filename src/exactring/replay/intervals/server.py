@@ -34,7 +34,7 @@ from exactring.cluster.status import Status
 from exactring.datasets.package import hash_package
 from exactring.errors import InputError
 from exactring.job.hashes import hash_job
-from exactring.object_store import StoreUnavailableError
+from exactring.object_store import StoreUnavailableError, is_directory, is_present
 from exactring.object_store.transient_errors import is_transient_error
 from exactring.replay.intervals import messages
 from exactring.replay.intervals.peer_directory import PeerDirectory
@@ -74,7 +74,7 @@ class _Server:
         self._event_log, self._job_hash = event_log, hash_job(run.job)
         self._bundle_store = CheckpointStore(run.intervals.checkpoint_directory, is_read_only=True)
         self._store = ProgressStore(run, settings.run_directory)
-        is_restart = (settings.run_directory / INTERVALS_FILE).exists()
+        is_restart = is_present(settings.run_directory / INTERVALS_FILE)
         progress = self._store.open_progress()
         damaged = self._store.find_damaged_checkpoints(progress)
         for step in sorted(item.step for item in damaged):
@@ -272,7 +272,7 @@ class _Server:
         """The bundle was verified at the start, so without its directory, its mount is down."""
         directory = self._intervals.checkpoint_directory
         with suppress(OSError):
-            if directory.is_dir():
+            if is_directory(directory):
                 return web.HTTPNotFound(text=message)
         return web.HTTPServiceUnavailable(text=f"cannot read {directory}")
 
