@@ -399,7 +399,8 @@ def test_a_job_that_completes_its_backup_takes_no_machine_from_the_next(
         assert not list_events(first[1], "run_switched")
 
 
-def test_a_signal_after_the_export_leaves_no_worker_waiting(tmp_path, monkeypatch):
+@pytest.mark.parametrize("has_standby", [False, True])
+def test_a_signal_after_the_export_leaves_no_worker_waiting(tmp_path, monkeypatch, has_standby):
     prelude = """
 import asyncio, os, signal
 from exactring.cluster.coordinator.bundle_export import BundleExporter
@@ -411,14 +412,20 @@ async def wait_for_signal(_):
 BundleExporter.confirm_bundle = wait_for_signal
 """
     job, [port] = write_job_file(tmp_path / "job.toml"), find_free_ports(1)
-    options = "--output", tmp_path / "bundle", "--exit-when-done", "--listen", f"127.0.0.1:{port}"
+    options = "--output", tmp_path / "bundle", "--exit-when-done"
+    options += ("--store", f"sqlite://{tmp_path}/store.sqlite") if has_standby else ()
     with ExitStack() as stack:
         use_prelude(monkeypatch, prelude)
-        coordinator, url = start_coordinator(stack, job, tmp_path / "run", *options)
+        listen = "--listen", f"127.0.0.1:{port}"
+        coordinator, url = start_coordinator(stack, job, tmp_path / "run", *options, *listen)
         monkeypatch.undo()
-        machines = [start_machine(stack, url, tmp_path / x, "--exit-when-done") for x in "ab"]
+        others = []
+        if has_standby:
+            wait_until(lambda: commands.count_terms(tmp_path / "run"))
+            others.append(start_coordinator(stack, job, tmp_path / "standby", *options)[0])
+        others += [start_machine(stack, url, tmp_path / x, "--exit-when-done") for x in "ab"]
         assert coordinator.wait(COMMAND_TIMEOUT_S) == 0
-        wait_until(lambda: [machine.poll() for machine in machines] == [0, 0])
+        wait_until(lambda: all(process.poll() == 0 for process in others))
 
 
 def test_an_earlier_bundle_that_lacks_an_archive_is_not_complete(ended, monkeypatch):
