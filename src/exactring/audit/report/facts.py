@@ -186,7 +186,7 @@ def _sample_indices(source: Source, job: Job) -> Int64Array:
 def _find_validation(event_log: bytes, entry: LedgerEntry) -> Quality | None:
     """Return the last intact result of entry, with the files that the preceding start named."""
     result_lines = [*select_results(decode_results(event_log), [entry])][-1:]
-    quality, sources = None, []
+    quality, sources = None, list[SourceRecord]()
     for event, line in _decode_events(event_log):
         try:
             if event.event == VALIDATION_STARTED_EVENT:
