@@ -26,5 +26,5 @@ lifts and `rebuild` use those. The type counts the keys of excluded rows too, so
 **What remains.** With over 256 distinct texts, the majority is that of the sample. A column that is no `--key`, and has only `(1001)` or only `USD 1001`, has amounts. A job reads values by the hashed type alone, so it refuses a
 currency that an integer column lacks, where `prepare` only finds no record, and an amount like `$7.50` among fractions, which it used to miss with a warning.
 
-**Earlier datasets.** Their tables have the number of such a key, without its currency. The first week of reader 6 makes the column text and keeps that number as a variant, so no erased borrower returns. It drops the profile
-of those numbers, unless it shows that they were no such codes.
+**Earlier datasets.** Their tables have the number of such a key, without its currency. The first week of reader 6 makes the column text and keeps that number as a variant, so no erased borrower returns. It compares its keys, read as amounts, with the profile
+of those numbers, and then replaces that profile, unless it shows that they were no such codes.

@@ -5,7 +5,7 @@
 **Cause.** One event at time 0 switched off the only check, and nothing was compared with the earlier dataset.
 
 **Fix.** `check_duration_unit` refuses horizons that under 1 in 10,000 events after the first segment fall within, and warns of intervals without an event. With `--preprocessing` it refuses a fourfold change of the cumulative
-hazard that the censored records share. The first version compared the odds of ending, and refused a fivefold risk. A factor of 3, quarters for months, is within what the risk can do, and is a known issue.
+hazard that the censored records share. The first version compared the odds of ending, and refused a fivefold risk. A factor of 3, quarters for months, is within what the risk can do; [KB16](KB16-small-unit-factors.md) covers it.
 
 **Test.** tests/ingest/test_changed_targets.py.
 

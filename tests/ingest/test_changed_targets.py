@@ -17,11 +17,11 @@ def prepare_table(output, columns, **fields):
     return api.prepare(table, output, label=api.PrepareOptions(**fields))
 
 
-def prepare_hazards(output, scale=1, mean_month_count=100, **fields):
+def prepare_hazards(output, scale=1, mean_month_count=100, max_age=60, **fields):
     generator = np.random.default_rng(0)
     months, ages = (
         generator.exponential(mean_month_count, ROW_COUNT),
-        generator.uniform(1, 60, ROW_COUNT),
+        generator.uniform(1, max_age, ROW_COUNT),
     )
     columns = {"time": np.minimum(months, ages) * scale, "event": months < ages}
     return prepare_table(output, columns, duration="time", event="event", horizons=[24], **fields)
@@ -63,7 +63,11 @@ def test_timedeltas_with_horizons_in_days_are_refused(tmp_path, unit):
     [
         30.4,
         365 / 12 * 24,
-        pytest.param(1 / 3, marks=pytest.mark.xfail(strict=True, reason="see Known issues")),
+        1 / 3,
+        3,
+        2,
+        1 / 2,
+        pytest.param(5 / 7, marks=pytest.mark.xfail(strict=True, reason="see Known issues")),
     ],
 )
 def test_durations_in_another_unit_are_refused(tmp_path, scale):
@@ -79,3 +83,10 @@ def test_another_risk_or_an_allowed_unit_is_accepted(tmp_path):
         assert not any("unit" in text for text in result.warnings)
     result = prepare_hazards(tmp_path / "days", 30.4, preprocessing=first, allow_unknown=["time"])
     assert any("another unit" in text for text in result.warnings)
+
+
+@pytest.mark.parametrize("max_age", [15, 20, 30, 120, 180])
+def test_another_follow_up_time_is_accepted(tmp_path, max_age):
+    prepare_hazards(first := tmp_path / "first")
+    result = prepare_hazards(tmp_path / "second", max_age=max_age, preprocessing=first)
+    assert not any("another unit" in text for text in result.warnings)

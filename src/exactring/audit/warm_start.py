@@ -186,7 +186,7 @@ def _check_exclusions(bundle: Bundle, exclusions: StoredExclusions, dataset: Pat
         from exactring.compat import exclusions as tables  # loads PyArrow
 
         directory = bundle.directory / PREPROCESSING_NAME
-        column = tables.find_dropped_column(parent, directory, exclusions, dataset)
+        column = tables.find_unrestated_column(parent, directory, exclusions, dataset)
     else:
         column = find_dropped_column(parent, exclusions)
     if column:

@@ -186,7 +186,7 @@ def run_prepare(
         _declare_option("--format-version", "N", "Default: 4. 1 to 3 repeat an old dataset."),
     ] = None,
     reader_version: Annotated[
-        int, _declare_option("--reader-version", "N", "1 to 4 repeat an old reading.")
+        int, _declare_option("--reader-version", "N", "1 to 5 repeat an old reading.")
     ] = DEFAULT_READER_VERSION,
     separator: SeparatorOption = None,
     decimal_mark: DecimalMarkOption = None,

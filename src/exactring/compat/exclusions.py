@@ -46,6 +46,7 @@ from exactring.ingest.keys.digest_tables import (
 )
 from exactring.ingest.keys.evidence import ColumnEvidence, merge_columns
 from exactring.ingest.keys.forms import ValueReading
+from exactring.ingest.keys.job_keys import JobDataset, list_restated_amounts
 from exactring.ingest.keys.lifting import collect_rows
 from exactring.ingest.keys.matching import ColumnPlan
 from exactring.ingest.keys.plan import CarriedExclusions
@@ -142,6 +143,17 @@ def find_dropped_column(
             if len(values) > 0:
                 return name
     return None
+
+
+def find_unrestated_column(
+    parent: StoredExclusions, parent_directory: Path, child: StoredExclusions, dataset: Path
+) -> str | None:
+    """Like find_dropped_column, but CAD-1007 in child restates an earlier reader's -1007."""
+    column = find_dropped_column(parent, parent_directory, child, dataset)
+    if column and any(item.kind == "amounts" for item in child.items):
+        items = *child.items, *list_restated_amounts(JobDataset(dataset), child)
+        return find_dropped_column(parent, parent_directory, replace(child, items=items), dataset)
+    return column
 
 
 def _has_distinct_keys(exclusions: StoredExclusions, name: str) -> bool:

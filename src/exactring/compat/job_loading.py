@@ -113,7 +113,7 @@ def collect_value_exclusions(
             from exactring.ingest.keys.job_keys import JobDataset, list_job_items
 
             job_dataset = JobDataset(dataset, manifest)
-            items = [item for x in filters for item in list_job_items(job_dataset, x)]
+            items = [item for x in filters for item in list_job_items(job_dataset, x, is_initial)]
             return add_job_items(exclusions, [*items, *distinct])
         from exactring.compat.readers.exclusions.key_columns import build_job_matcher
         from exactring.compat.readers.exclusions.legacy_items import list_released_items

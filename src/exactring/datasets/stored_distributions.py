@@ -32,6 +32,14 @@ class ValueSummary(Spec, frozen=True, kw_only=True):
     magnitude: Annotated[float, Meta(ge=0, le=255)]
 
 
+class DurationSummary(Spec, frozen=True, kw_only=True):
+    """The included records of a dataset with hazards."""
+
+    event_count: Annotated[int, Meta(ge=0)]
+    censored_count: Annotated[int, Meta(ge=0)]
+    magnitude: Annotated[float, Meta(ge=0, le=255)]  # as in ValueSummary
+
+
 class StoredDistributions(Spec, frozen=True, kw_only=True):
     """Counts of the included records. docs/reference/data-formats.md defines the bins."""
 
@@ -45,6 +53,7 @@ class StoredDistributions(Spec, frozen=True, kw_only=True):
     # From format 4 on: the count of that bin's most frequent categories, if they outnumber a key
     # that has its own bin.
     key_counts: dict[str, KeyCounts] | UnsetType = UNSET
+    durations: DurationSummary | UnsetType = UNSET  # from reader version 6 on
 
 
 def encode_distributions(distributions: StoredDistributions) -> bytes:

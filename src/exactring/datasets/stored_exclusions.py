@@ -36,6 +36,8 @@ MAX_RELEASED_DIGEST_COUNT = (
 # "released" has the texts of reader versions 1 to 3 that no later exclusion has repeated.
 # Format 4 has only "missing", "range" and "distinct", and for the values of a job "rows" of a
 # digest table and their "sample". A "count" has the records of a job's values, or of one range.
+# "amounts" has the rows that reader versions 4 and 5 stored for excluded keys like CAD-1007.
+# "companions" has the sample entries of the included keys with the digits of an excluded one.
 ExclusionKind = Literal[
     "text",
     "number",
@@ -50,8 +52,19 @@ ExclusionKind = Literal[
     "rows",
     "sample",
     "count",
+    "amounts",
+    "companions",
 ]
-VARIANT_KINDS = "folded", "shared", "distinct", "released", "sample", "count"
+VARIANT_KINDS = (
+    "folded",
+    "shared",
+    "distinct",
+    "released",
+    "sample",
+    "count",
+    "amounts",
+    "companions",
+)
 
 _NUMBER = re.compile(r"[-+]?\d+(\.\d+)?([eE][-+]?\d{1,3})?", re.ASCII)
 
@@ -127,7 +140,9 @@ def merge_exclusions(items: Iterable[StoredExclusion]) -> tuple[StoredExclusion,
         item.replace_digests(np.unique(np.concatenate(parts)).tobytes())
         for item, parts in sorted(groups.items(), key=lambda group: repr(group[0]))
     ]
-    count = sum(len(item.digest_array) for item in merged if item.kind != "released")
+    count = sum(
+        len(item.digest_array) for item in merged if item.kind not in ("released", "amounts")
+    )
     if count > MAX_DIGEST_COUNT:
         raise InputError(
             f"the exclusions have {count} values, with those of earlier datasets; the limit is "

@@ -10,6 +10,7 @@ import msgspec
 
 from exactring.datasets.manifest import ColumnKind, ValueRules
 from exactring.datasets.regular_files import read_regular_file
+from exactring.datasets.stored_keys import ROW_BYTES
 from exactring.errors import InputError
 from exactring.job.spec import Spec
 from exactring.system.decoding import DECODE_ERRORS
@@ -30,6 +31,8 @@ class StoredSchema(Spec, frozen=True, kw_only=True):
     selection_marks: dict[str, dict[str, str]] = msgspec.field(default_factory=dict)
     date_orders: dict[str, str] = msgspec.field(default_factory=dict)
     date_rules: ValueRules = ValueRules()  # only the fields that describe spellings of dates
+    # By numeric feature: the digests of the keys like 7 that stay beside an excluded 007.
+    distinct_keys: dict[str, bytes] | msgspec.UnsetType = msgspec.UNSET
     # False only if the vocabularies and levels are those of a frozen reader without that step.
     converts_periods: bool = True
     removes_text_guards: bool = True
@@ -37,6 +40,8 @@ class StoredSchema(Spec, frozen=True, kw_only=True):
     follows_date_formats: bool = True
 
     def __post_init__(self) -> None:
+        if any(len(digests) % ROW_BYTES for digests in (self.distinct_keys or {}).values()):
+            raise ValueError(f"distinct_keys must have multiples of {ROW_BYTES} bytes")
         tables = [self.column_decimal_marks, *self.text_marks.values()]
         tables += self.selection_marks.values()
         marks = {self.decimal_mark, self.missing_value_mark}.union(*(x.values() for x in tables))

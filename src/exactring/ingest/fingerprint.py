@@ -6,7 +6,7 @@ from exactring.engines.serialization import hash_value
 from exactring.ingest.sources.listing import Source
 from exactring.system.version import VERSION
 
-_LAYOUT_VERSION = 5  # of checkpoints
+_LAYOUT_VERSION = 6  # of checkpoints
 
 
 def compute_fingerprint(sources: Sequence[Source], settings: object) -> str | None:

@@ -48,6 +48,7 @@ from exactring.ingest.part_owners import read_part_owner
 from exactring.ingest.plan.draft import draft_plan
 from exactring.ingest.plan.duplicate_files import check_duplicate_files
 from exactring.ingest.plan.kinds import report_inferences
+from exactring.ingest.plan.schema import add_distinct_keys
 from exactring.ingest.rebuild.verifier import RebuildVerifier
 from exactring.ingest.result import PrepareResult
 from exactring.ingest.scan.downloads import DownloadLog
@@ -177,9 +178,10 @@ def _run_stages(
         hashes = merge_split_hashes(read_plan, [x for s in scanned.scans for x in s.result.hashes])
         if rebuild:
             hashes, account, key_types = rebuild.check_input(hashes), None, rebuild.get_key_types()
+            exclusions = rebuild.get_dataset_exclusions().exclusions
         else:
             account = account_exclusions(key_plan, read_plan, options, carried, evidence, warn)
-            key_types = account.key_types
+            key_types, exclusions = account.key_types, account.exclusions
         start_phase("fit")
         fitted = fit_preprocessing(runner, scanned, options, parent, account, warn)
         runner.delete_files([*runner.list_paths() - {item.path for item in fitted.vocabularies}])
@@ -187,12 +189,13 @@ def _run_stages(
         record_count, prefix = scanned.count_records(), owner.name_prefix
         part_plan = PartPlan(output, root, fitted.preprocessing, record_count, key_types, prefix)
         profile = parent.files.profile if parent and not rebuild else None
+        schema = add_distinct_keys(read_plan, exclusions)
         manifest, restored_count = write_records(
-            runner, scanned, fitted, part_plan, options, profile, warn
+            runner, scanned, fitted, part_plan, options, profile, schema, warn
         )
 
         if not rebuild:
-            earlier, names = parent.files.manifest if parent else None, read_plan.spellings
+            earlier, names = parent.files if parent else None, read_plan.spellings
             allowed_names = options.allow_unknown
             check_duration_unit(
                 manifest, fitted.target_evidence, earlier, allowed_names, names, warn

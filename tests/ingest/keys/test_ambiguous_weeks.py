@@ -5,7 +5,7 @@ import itertools
 import pytest
 
 from exactring.errors import InputError
-from tests.support.exclusions import exclude_range
+from tests.support.exclusions import exclude_range, write_bundle_preprocessing
 from tests.support.ingest.weekly_keys import prepare_week
 
 BRANCHES = ["".join(letters) for letters in itertools.product("ABCDEFGH", repeat=3)]
@@ -33,13 +33,16 @@ OVERLAPPING_KEYS = [
 REFUSED_WEEKS = {
     "series in a rolling window": (NUMBERS[:450], [*NUMBERS[150:], *SERIES], NUMBERS[7]),
     "series in a panel": (NUMBERS * 2, [*NUMBERS * 3, *SERIES], NUMBERS[7]),
-    "few shared numbers": (OVERLAPPING_KEYS, OVERLAPPING_KEYS, OVERLAPPING_KEYS[19]),
     "new branch": (
         [f"AAA-{number}" for number in NUMBERS],
         [*(f"AAA-{number}" for number in NUMBERS), f"AAB-{NUMBERS[0]}"],
         f"AAA-{NUMBERS[0]}",
     ),
-    "first round number": (list_branch_keys(1, 10), list_branch_keys(1, 12), "AAA-0007"),
+    "first round number in a window": (
+        list_branch_keys(1, 10),
+        list_branch_keys(3, 12),
+        "AAA-0002",
+    ),
     "hexadecimal letter in a new position": (
         list_hexadecimal_keys(0x1F900),
         list_hexadecimal_keys(0x1FA90)[8:],
@@ -88,3 +91,29 @@ def test_text_range_applies_to_an_integer_column_that_was_widened(preparer):
 def test_text_range_applies_in_the_first_week_with_text_keys(preparer):
     prepare_week(preparer, [NUMBERS], NUMBERS[7])
     assert prepare_week(preparer, [WIDENED_KEYS], excluded_filters=TEXT_RANGE) == [7, 600, 601]
+
+
+@pytest.mark.parametrize("origin", ["first week", "second week", "job"])
+def test_earlier_key_with_the_digits_of_an_excluded_one_is_accepted(preparer, origin):
+    keys, key, options = OVERLAPPING_KEYS, OVERLAPPING_KEYS[19], {}
+    prepare_week(preparer, [keys], keys[5], *[key] * (origin == "first week"))
+    if origin == "job":
+        section = f'column = "id"\nvalues = ["{key}"]'
+        options["preprocessing"] = write_bundle_preprocessing(preparer.output, section)
+    values = [key] * (origin == "second week")
+    assert prepare_week(preparer, [keys], *values, **options) == [5, 19]
+    assert prepare_week(preparer, [keys]) == [5, 19]
+    kept = keys[:19] + keys[20:]
+    assert prepare_week(preparer, [kept]) == [5]
+    for others in kept, keys:
+        with pytest.raises(InputError, match=f"'QQQ{key[3:]}' that contain an excluded key"):
+            prepare_week(preparer, [[*others, f"QQQ{key[3:]}"]])
+
+
+@pytest.mark.parametrize("stop", [11, 12])
+def test_many_short_counters_may_reach_a_round_number_together(preparer, stop):
+    prepare_week(preparer, [keys := list_branch_keys(1, 10)], "AAA-0007")
+    rounded = [f"{key[:4]}{round(int(key[4:]), -1):04}" for key in keys]
+    with pytest.raises(InputError, match="round far more often"):
+        prepare_week(preparer, [keys + rounded])
+    assert prepare_week(preparer, [list_branch_keys(1, stop)]) == [keys.index("AAA-0007")]

@@ -420,3 +420,24 @@ def test_released_bundle_refuses_changed_keys_beside_a_match(preparer, keys, cha
     prepare_week(preparer, [keys], keys[0], dialect=Dialect(reader_version=3))
     with pytest.raises(InputError):
         prepare_week(preparer, [changed], preprocessing=write_bundle_preprocessing(preparer.output))
+
+
+@pytest.mark.parametrize(
+    "keys",
+    [[*NUMBERS, "100100.1"], [*NUMBERS, "N.A."], [f"{key}.01" for key in NUMBERS]],
+    ids=["split loan", "placeholder", "tranches"],
+)
+def test_key_with_a_point_does_not_make_identifiers_amounts(preparer, keys):
+    prepare_week(preparer, [keys], keys[EXCLUDED_INDEX])
+    keys = keys[: len(NUMBERS)]
+    assert prepare_week(preparer, [keys]) == [EXCLUDED_INDEX]
+    assert prepare_week(preparer, [keys[200:]]) == []
+    for change in "LN-{}".format, "{}-A".format, "42{}".format, hash_key, lambda _: "":
+        with pytest.raises(InputError, match=REFUSAL):
+            prepare_week(preparer, [[*map(change, keys)]])
+
+
+def test_odd_keys_above_2_to_the_24_do_not_look_rounded(preparer):
+    keys = format_keys("{}01", 170_000, 700_000, 80)
+    prepare_week(preparer, [keys[:2000]], keys[EXCLUDED_INDEX])
+    assert prepare_week(preparer, [keys[2000:]]) == []

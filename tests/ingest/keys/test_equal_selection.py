@@ -9,6 +9,7 @@ from exactring import api
 from exactring.audit.rebuild import rebuild_dataset
 from exactring.audit.run_settings import load_job_or_bundle
 from exactring.datasets.manifest import read_manifest
+from exactring.datasets.package import hash_package, read_dataset_package
 from exactring.errors import InputError
 from exactring.ingest.options import Dialect
 from tests.support.exclusions import (
@@ -54,8 +55,8 @@ def train_bundle(dataset, *sections):
     return bundle
 
 
-def plan_warm_start(dataset, bundle):
-    path = write_job_file(dataset)
+def plan_warm_start(dataset, bundle, *sections):
+    path = write_job_file(dataset, *sections)
     path.write_text(f'model.warm_start = "{bundle}"\n{path.read_text()}')
     load_job_or_bundle(path)
 
@@ -312,22 +313,25 @@ def test_lift_of_a_month_takes_its_own_days_only(preparer):
     [
         ({"keys": ["id"]}, ["7", "8", "9"], "7", ["7", "007", "8", "9"], 2),
         ({}, ["7", "007", "8", "9"], "007", ["7", "007", "8", "9"], 3),
-        pytest.param(
-            *({}, ["6", "7", "8", "9"], "007", ["7", "007", "8", "9"], 2),
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="scoring has no distinct keys"
-            ),
-        ),
+        ({}, ["7", "007", "8", "9"], "007", ["7", "8", "9"], 3),
+        ({}, ["6", "7", "8", "9"], "007", ["7", "007", "8", "9"], 2),
+        ({}, ["6", "007", "8", "9"], "007", ["7", "007", "8", "9"], 2),
     ],
 )
 def test_evaluate_reads_padding_as_the_model_did(
-    preparer, roles, keys, value, later_keys, expected_count
+    preparer, tmp_path, roles, keys, value, later_keys, expected_count
 ):
     options = {"excluded_filters": [exclude_values("id", value)]}
-    preparer.prepare_inputs(write_keys(preparer, keys * 20), ignore=["row"], **roles, **options)
-    model = api.load_model(train_bundle(preparer.output))
-    metrics = model.evaluate(write_keys(preparer, later_keys * 15), **options).metrics
+    source, later_source = write_keys(preparer, keys * 20), write_keys(preparer, later_keys * 15)
+    result = preparer.prepare_inputs(source, ignore=["row"], **roles, **options)
+    bundle = train_bundle(preparer.output)
+    allowed = {"allow_unknown": ["id"] * (not roles)}
+    metrics = api.load_model(bundle).evaluate(later_source, **options, **allowed).metrics
     assert metrics.row_count == 15 * expected_count
+    rebuild_dataset(bundle, source, tmp_path / "rebuilt")
+    assert hash_package(read_dataset_package(tmp_path / "rebuilt")) == result.package_hash
+    result = preparer.prepare_inputs(later_source, preprocessing=bundle, **allowed)
+    assert result.manifest.included_count == metrics.row_count
 
 
 def test_rebuild_has_the_date_order_that_only_excluded_keys_showed(preparer, tmp_path):
@@ -345,13 +349,29 @@ def test_negative_amounts_after_their_currency_are_a_numeric_feature(preparer):
     assert not preparer.prepare_inputs(source).manifest.preprocessing.categorical_columns
 
 
-@pytest.mark.xfail(strict=True, raises=InputError, reason="the bundle has the digest of -1007")
-def test_warm_start_accepts_a_restated_code_of_reader_5(preparer):
-    keys = [[f"CAD-{number}" for number in NUMBERS]]
+@pytest.mark.parametrize("version", [4, 5])
+@pytest.mark.parametrize("pattern", ["CAD-{}", "USD {}", "({})"])
+def test_warm_start_accepts_a_restated_code_of_an_earlier_reader(preparer, version, pattern):
+    keys, key = [[*map(pattern.format, NUMBERS)]], pattern.format(1007)
+    prepare_week(preparer, keys, dialect=Dialect(reader_version=version))
+    bundle = train_bundle(preparer.output, section := f'column = "id"\nvalues = ["{key}"]')
+    prepare_week(preparer, keys, keys[0][8])
+    with pytest.raises(InputError, match="excludes values of column 'id'"):
+        plan_warm_start(preparer.output, bundle)
+    plan_warm_start(preparer.output, bundle, section)
+    for values in [key], []:
+        prepare_week(preparer, keys, *values)
+        plan_warm_start(preparer.output, bundle)
+
+
+def test_warm_start_needs_each_currency_of_an_amount_of_reader_5(preparer):
+    keys = [[f"{code}-{number}" for number in NUMBERS for code in ("USD", "EUR")]]
     prepare_week(preparer, keys, dialect=Dialect(reader_version=5))
-    bundle = train_bundle(preparer.output, 'column = "id"\nvalues = ["CAD-1007"]')
-    prepare_week(preparer, keys, "CAD-1007")
-    plan_warm_start(preparer.output, bundle)
+    bundle = train_bundle(preparer.output, section := 'column = "id"\nvalues = ["USD-1007"]')
+    prepare_week(preparer, keys, "EUR-1007")
+    with pytest.raises(InputError, match="excludes values of column 'id'"):
+        plan_warm_start(preparer.output, bundle)
+    plan_warm_start(preparer.output, bundle, section)
 
 
 def test_whole_amount_stays_excluded_under_a_currency_sign(preparer):
@@ -410,3 +430,17 @@ def test_evaluate_reads_local_midnights_as_the_days_of_its_model(preparer, has_m
     source = write_keys(preparer, [day + suffix for day in days])
     filters = [exclude_values("id", "2020-03-15")]
     assert model.evaluate(source, excluded_filters=filters).metrics.row_count == 36
+
+
+@pytest.mark.parametrize("version", [4, 5])
+@pytest.mark.parametrize("pattern", ["CAD-{}", "USD {}", "{}-USD"])
+def test_codes_are_compared_with_the_amounts_of_an_earlier_reader(preparer, version, pattern):
+    keys = [*map(pattern.format, NUMBERS)]
+    prepare_week(preparer, [keys], keys[5], dialect=Dialect(reader_version=version))
+    parent, later_keys = preparer.output, [*map(pattern.format, range(1200, 1800))]
+    for changed in [pattern.format(10055)], [f"X{keys[5]}"], [*map("{}/2".format, keys)]:
+        with pytest.raises(InputError, match="--allow-unmatched id"):
+            prepare_week(preparer, [[*keys[:5], *keys[6:], *changed]], preprocessing=parent)
+    for files in [keys[:5] + keys[6:]], [later_keys], [later_keys[400:]]:
+        assert prepare_week(preparer, files, preprocessing=parent) == []
+        assert prepare_week(preparer, [keys]) == [5]

@@ -10,64 +10,7 @@ import pytest
 from exactring.errors import InputError
 from exactring.ingest.options import Dialect
 from tests.support.exclusions import exclude_values, list_excluded, write_bundle_preprocessing
-
-ERASED, BORROWERS = 7, range(600)
-
-
-def format_number(borrower):
-    return str(100_000 + borrower)
-
-
-def format_code(borrower):
-    return f"LN{100_000 + borrower}"
-
-
-def list_records(borrowers, format_key=format_number):
-    return [(borrower, format_key(borrower)) for borrower in borrowers]
-
-
-def list_series(borrowers, pattern="MG{}", first=1):
-    return [(borrower, pattern.format(first + row)) for row, borrower in enumerate(borrowers)]
-
-
-FIRST_WEEK = list_records(BORROWERS)
-OTHERS = [item for item in FIRST_WEEK if item[0] != ERASED]
-CODES = list_records(BORROWERS, format_code)
-# The first week, an ordinary second week, and one with changed keys, as pairs of borrower and key.
-ACCEPTED = {
-    "growth, or a copy under the next number": (
-        FIRST_WEEK,
-        list_records(range(601)),
-        [*FIRST_WEEK, (ERASED, format_number(600))],
-    ),
-    "deletion and growth, or a replaced key": (
-        FIRST_WEEK,
-        [*OTHERS, *list_records([600])],
-        [*OTHERS, (ERASED, format_number(600))],
-    ),
-    "new series, or renumbered copies": (
-        FIRST_WEEK,
-        [*FIRST_WEEK, *list_series(range(600, 700))],
-        [*FIRST_WEEK, *list_series(range(100))],
-    ),
-    "two branches after a released bundle, or copies": (
-        CODES,
-        [*CODES, *list_series(range(600, 700), first=100_000)],
-        [*CODES, *list_series(range(100), first=100_000)],
-    ),
-}
-REFUSED = {
-    "series in a rolling window, or a renumbered file": (
-        FIRST_WEEK,
-        [*FIRST_WEEK[200:], *list_series(range(600, 800))],
-        [*FIRST_WEEK[200:], *list_series(range(200))],
-    ),
-    "series in a panel, or a moved portfolio": (
-        FIRST_WEEK * 2,
-        [*FIRST_WEEK * 2, *FIRST_WEEK[200:], *list_series(range(600, 800))],
-        [*FIRST_WEEK * 2, *FIRST_WEEK[200:], *list_series(range(200))],
-    ),
-}
+from tests.support.ingest.equal_weeks import ACCEPTED, ERASED, REFUSED
 
 
 def format_week(records, seed):
@@ -118,3 +61,10 @@ def test_erased_borrower_is_excluded_under_a_changed_key(preparer, name):
 def test_changed_week_is_refused(preparer, name):
     with pytest.raises(InputError, match="--allow-unmatched id"):
         prepare_weeks(preparer, name, REFUSED[name][2])
+
+
+@pytest.mark.xfail(strict=True, raises=InputError, reason="a changed week has its bytes")
+@pytest.mark.parametrize("name", REFUSED)
+def test_ordinary_week_with_the_bytes_of_a_changed_one_is_accepted(preparer, name):
+    ordinary = REFUSED[name][1]
+    assert prepare_weeks(preparer, name, ordinary) == list_erased(ordinary)

@@ -11,7 +11,7 @@ from exactring.datasets.stored_distributions import (
     StoredDistributions,
     encode_distributions,
 )
-from exactring.datasets.stored_schema import SCHEMA_NAME, encode_schema
+from exactring.datasets.stored_schema import SCHEMA_NAME, StoredSchema, encode_schema
 from exactring.engines.phases import start_phase
 from exactring.engines.task_runner import TaskRunner
 from exactring.ingest.dataset_output import STAGED_DATASET_NAME
@@ -38,6 +38,7 @@ def write_records(
     part_plan: PartPlan,
     options: PrepareOptions,
     profile: TrainingProfile | None,
+    schema: StoredSchema,
     warn: Warn,
 ) -> tuple[Manifest, int]:
     """Return the staged manifest, and the count of the records that a checkpoint already had.
@@ -73,8 +74,10 @@ def write_records(
     spellings = [read_plan.spellings[name] for name in names]
     report_label_leaks(sample, spellings, warn, fitted.preprocessing.targets or ())
     distributions = _build_distributions(manifest, fitted, parts, sample)
+    if read_plan.reads_all_key_cells and (summary := fitted.target_evidence.summarize_durations()):
+        distributions = replace(distributions, durations=summary)
     write_durably(directory / DISTRIBUTIONS_NAME, encode_distributions(distributions))
-    write_durably(directory / SCHEMA_NAME, encode_schema(read_plan.schema))
+    write_durably(directory / SCHEMA_NAME, encode_schema(schema))
     write_durably(directory / MANIFEST_NAME, encode_manifest(manifest))
     restored = (part for part, path in completed if path in runner.restored_paths)
     return manifest, sum(part.summary.row_count for part in restored)

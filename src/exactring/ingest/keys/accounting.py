@@ -46,8 +46,9 @@ from exactring.ingest.keys.plan import (
     list_lifted_columns,
     read_given_exclusions,
 )
+from exactring.ingest.keys.profiling import has_few_affixes
 from exactring.ingest.keys.ranges import describe_range, list_order_marks
-from exactring.ingest.keys.shapes import decode_shape, thin_sample
+from exactring.ingest.keys.shapes import decode_shape, thin_companions, thin_sample
 from exactring.ingest.keys.times import remove_offsets
 from exactring.ingest.options import PrepareOptions, normalize_name
 from exactring.ingest.plan.read_plan import ReadPlan
@@ -159,6 +160,7 @@ class _ColumnAccount:
         self.has_dates = bool(self._total.counts.get("date"))
         self.is_snapshot: bool | None = None  # None without a sample of earlier keys
         self.has_new_misses, self.missed_digests = False, NO_ROWS
+        self._companions = decode_rows(column.companions)
         if column.unlifted:
             counts = self._subtract_lifted_records(column.unlifted.given.load_rows())
             self.column = replace(column, stored=replace(column.stored, selected_counts=counts))
@@ -168,8 +170,10 @@ class _ColumnAccount:
         items = [StoredExclusion(column=column.name, kind="missing")] * column.excludes_missing
         if digests := column.distinct.content + column.new_distinct.content:
             items.append(StoredExclusion(column=column.name, kind="distinct", digests=digests))
+        if digests := self._companions.tobytes():
+            items.append(StoredExclusion(column=column.name, kind="companions", digests=digests))
         marks = list_order_marks(column.undecided_ranges, self._total.misordered_ranges)
-        return [*items, *column.ranges, *marks]
+        return [*items, *column.ranges, *marks, *self._summary.amount_items]
 
     def list_counts(self) -> list[ExclusionCount]:
         column, counts = self.column, dict[tuple[str, bool], list[int]]()
@@ -208,12 +212,15 @@ class _ColumnAccount:
         is_feature = column.name in self._plan.feature_kinds
         is_key = not is_feature or column.name in map(normalize_name, self._options.keys)
         comparison = KeyComparison(column, profile, self._files, total, is_unaccounted, is_key)
+        amounts = self._compare_amounts(is_unaccounted, is_key)
         change = comparison.find_inexact_keys(is_feature)
         if has_carried or (has_new_misses and stored.profile):
-            change = change or comparison.find_change(self._count_absent_rows() + new_miss_count)
+            absent_count = self._count_absent_rows() + new_miss_count
+            change = change or comparison.find_change(absent_count)
+            change = change or (amounts.find_change(absent_count) if amounts else None)
         if is_first_conversion := stored.is_converted and not stored.value_sample:
-            change = change or self._check_converted_keys(comparison, has_losses, is_key)
-        change = change or self._check_currencies(has_losses)
+            change = change or self._check_converted_keys(amounts or comparison, has_losses, is_key)
+        change = change or self._check_currencies()
         is_unverified = stored.has_unverified_exclusions or (
             stored.has_unmatched_keys and self._has_job_exclusions()
         )
@@ -241,6 +248,8 @@ class _ColumnAccount:
             is_replaced = not has_carried and comparison.has_new_shapes()
             earlier = KeyProfile() if is_replaced else stored.profile or KeyProfile()
             new_profile = extend_profile(earlier, total, comparison.lost_share <= 0.5)
+            if self._plan.reads_all_key_cells and not has_few_affixes(new_profile):
+                self._companions = thin_companions(self._companions, decode_rows(total.companions))
         return replace(
             stored,
             kind=column.kind
@@ -280,12 +289,19 @@ class _ColumnAccount:
             )
         return counts | {VALUES: min(count, total.carried_count)}
 
-    def _check_currencies(self, has_losses: bool) -> Change | None:
+    def _compare_amounts(self, is_unaccounted: bool, is_key: bool) -> KeyComparison | None:
+        """Compare codes like CAD-12300 with the numbers that an earlier reader version saw."""
+        if not ((column := self.column.as_amounts) and (profile := column.stored.profile)):
+            return None
+        *files, total = (
+            replace(item.as_amounts or ColumnEvidence(), selected_counts=item.selected_counts)
+            for item in (*self._files, self._total)
+        )
+        column = replace(column, stored=replace(self.column.stored, profile=profile))
+        return KeyComparison(column, profile, files, total, is_unaccounted, is_key)
+
+    def _check_currencies(self) -> Change | None:
         column, examples = self.column, self._total.list_shape_examples()
-        if self._summary.drops_profile and has_losses:
-            return Change(
-                "that cannot be compared with the amounts of an earlier release", examples
-            )
         cells = self._plan.key_readings.get(column.name)
         is_key = column.name in self._plan.roles.keys and self._plan.get_key_reading(column.name)
         if (
@@ -314,8 +330,9 @@ class _ColumnAccount:
             return Change(
                 "that an earlier release excluded without an order of day and month", keys
             )
-        if self.column.stored.profile:
-            may_be_changed = has_new_forms and (has_losses or bool(total.renamed_indices))
+        if self.column.stored.profile or self.column.as_amounts:
+            renamed_indices = (total.as_amounts or total).renamed_indices
+            may_be_changed = has_new_forms and (has_losses or bool(renamed_indices))
         else:
             has_most_values = 2 * self._count_matched_values() >= self._summary.carried_value_count
             is_proved = bool(total.carried_rows) and has_most_values and comparison.has_one_form()

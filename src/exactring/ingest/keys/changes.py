@@ -43,6 +43,7 @@ _MIN_SIGNIFICANT_COUNT = 5  # of keys
 _MAX_SNAPSHOT_LOSS = 0.1  # the share of the earlier keys that a full snapshot may lack
 _MAX_CHANCE = 0.002  # that all keys of a file are round
 _DAY_DIGIT_COUNT = 8
+_FRACTION_PATTERNS = frozenset({"9.9", "-9.9"})
 _NEW_SHAPE = "of a shape that no earlier dataset had"
 
 
@@ -94,6 +95,7 @@ class KeyComparison:
             if "9" in pattern
         }
         excluded = self._find_entries(column.stored.value_sample + column.given_sample)
+        self._carried = self._find_entries(column.stored.value_sample)
         self._earlier = self._find_entries(profile.sample + column.stored.value_sample)
         self._current = current = self._find_entries(profile.current_sample) - excluded
         self._lost = current - total.found_indices
@@ -176,6 +178,12 @@ class KeyComparison:
             )
         if self._has_amounts():
             return self._find_currency_codes()
+        if (
+            self._column.kind == "number"
+            and self._patterns & _FRACTION_PATTERNS
+            and (change := self._find_currency_codes())
+        ):
+            return change
         return (
             self._find_rounding()
             or self._find_truncation()
@@ -195,7 +203,9 @@ class KeyComparison:
     def find_inexact_keys(self, is_feature: bool) -> Change | None:
         """One in ten exact integers ends in 0, and so has fewer digits as a float too."""
         column, counts = self._column, self._total.counts
-        if any(decode_shape(shape)[0].endswith("9.9") for shape in self._total.shapes):
+        shapes = summarize_shapes(self._total.shapes)
+        has_fraction = any(item.pattern in _FRACTION_PATTERNS for item in shapes)
+        if _has_fractions(shapes) if self._is_key else has_fraction:
             return None  # they are amounts
         is_mixed = counts.get("float", 0) < counts.get("present", 0)
         for index, item in enumerate(self._files):
@@ -230,12 +240,16 @@ class KeyComparison:
         return Change("that have a new currency", keys) if keys else None
 
     def _has_amounts(self) -> bool:
-        """They have no shape, and their canonical form is exact."""
+        """Amounts have no shape. A key with excluded values has identifiers, even 100021.01."""
         column = self._column
-        has_only_ranges = not (self._is_key or column.carried or column.given)
-        return column.kind == "number" and (
-            has_only_ranges or any("." in x for x in self._patterns)
-        )
+        if column.kind != "number":
+            return False
+        has_values = bool(column.carried or column.given)
+        if not self._is_key:
+            return not has_values or bool(self._patterns & _FRACTION_PATTERNS)
+        if not _has_fractions(self._profile.shapes):
+            return False
+        return not (has_values and self._has_identifiers) or "-9.9" in self._patterns
 
     def _find_unexplained_layout(self, absent_row_count: int) -> Change | None:
         if not self._compares_layouts:
@@ -267,6 +281,8 @@ class KeyComparison:
         pattern, size = decode_shape(item.shape)
         if (counter := self._counters.get(pattern)) is None:
             return True
+        if size <= counter.max_size and self._is_new_companion(item):
+            return False
         if not item.has_new_affix:
             if not self._has_identifiers and item.entry_index in self._total.found_indices:
                 return False  # a new term of 120 months, beside the excluded 12
@@ -278,6 +294,14 @@ class KeyComparison:
             return item.has_whole_value or not renamed <= self._total.found_indices
         is_copied = 2 * len(renamed) > len(self._current)
         return item.has_whole_value or is_replaced or is_copied or not item.is_consecutive
+
+    def _is_new_companion(self, item: ContainingKey) -> bool:
+        """No earlier input listed the companions of a new value, so one with its record does."""
+        return (
+            item.entry_index in self._total.found_indices - self._carried
+            and not (item.has_whole_value or has_few_affixes(self._profile))
+            and self._shared_number_count >= _MIN_SIGNIFICANT_COUNT
+        )
 
     def _find_respelled_sample(self) -> Change | None:
         resembled = self._lost & self._total.resembled_indices
@@ -295,7 +319,7 @@ class KeyComparison:
         has_values = self._column.carried or self._column.given
         if self._column.stored.type == "day" or not (self._has_identifiers and has_values):
             return None
-        share = self._profile.round_share
+        share = max(self._profile.round_share, 0)  # odd keys near 2**24 have less than chance
         excess = (_compute_round_share(self._total) - share) * self._total.counts.get("present", 0)
         for index, item in enumerate(self._files):
             row_count, own_share = item.counts.get("present", 0), _compute_round_share(item)
@@ -306,7 +330,12 @@ class KeyComparison:
                 return Change(
                     "that are all round, unlike earlier ones", item.examples["round"], index
                 )
-        key_count = min(len(self._profile.current_sample), len(self._total.sample)) // ROW_BYTES
+        samples = [decode_rows(x) for x in (self._profile.current_sample, self._total.sample)]
+        # Without a lost exclusion or a repeated key, rounding has replaced and merged nothing. Keys
+        # with equal digits then count once, since all branches may reach 10 in the same week.
+        if not self._is_unaccounted and max(self._total.round_counts.values(), default=0) == 1:
+            samples = [np.unique(item[:, 0]) for item in samples]
+        key_count = min(map(len, samples))
         margin = 2 * max(key_count, 1) ** -0.5  # at least four standard errors
         if _compute_round_share(self._total) > share + margin:
             return Change(
@@ -401,6 +430,12 @@ class KeyComparison:
             if not is_usual:
                 shapes[code] = item
         return shapes
+
+
+def _has_fractions(shapes: Sequence[KeyShape]) -> bool:
+    """A stray key like 102100.1 does not count."""
+    row_count = sum(x.max_row_count for x in shapes if x.pattern in _FRACTION_PATTERNS)
+    return row_count > _MAX_STRAY_SHARE * sum(item.max_row_count for item in shapes)
 
 
 def _has_regular_patterns(profile: KeyProfile) -> bool:

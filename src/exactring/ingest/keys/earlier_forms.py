@@ -7,6 +7,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
+from exactring.datasets.stored_exclusions import MAX_RELEASED_DIGEST_COUNT, StoredExclusion
 from exactring.datasets.stored_keys import StoredKeyColumn
 from exactring.ingest.keys.canonical import (
     ColumnKeys,
@@ -15,14 +16,16 @@ from exactring.ingest.keys.canonical import (
     read_numbers,
     read_written_texts,
 )
-from exactring.ingest.keys.digest_tables import Rows, digest_texts, find_rows
-from exactring.ingest.keys.forms import ValueReading
+from exactring.ingest.keys.digest_tables import NO_ROWS, Rows, digest_texts, find_rows, sort_rows
+from exactring.ingest.keys.forms import ValueReading, ValueRows, digest_values
 from exactring.ingest.keys.key_folding import group_thousands, list_folded_forms
 from exactring.ingest.sources.chunk import Column, Mask, convert_to_mask
-from exactring.ingest.values.notation import FixedNotation
+from exactring.ingest.values.keys import match_amounts
+from exactring.ingest.values.notation import CURRENCY, FixedNotation
 from exactring.ingest.values.numbers import match_pattern
 
 _OTHER_SPELLINGS = (r"^(\d+)$", r"+\1"), (r"^(-?\d+)$", r"\1,00"), (r"^(-?)0(\.\d+)$", r"\1\2")
+_CODE_AFFIX = rf"{CURRENCY}|\)$|-$"
 
 
 def add_earlier_forms(keys: ColumnKeys, cells: Column, stored: StoredKeyColumn) -> ColumnKeys:
@@ -49,6 +52,25 @@ def match_earlier_forms(
     for forms, indices, _ in keys.earlier_forms:
         is_found[indices[find_rows(table, digest_texts(reading.name, forms))[1]]] = True
     return is_found[keys.codes]
+
+
+def digest_amounts(reading: ValueReading, texts: Sequence[str]) -> ValueRows:
+    """Return the rows that reader versions 4 and 5 had for those of texts like CAD-1007."""
+    cells = reading.build_column(texts).cells
+    indices = np.flatnonzero(match_amounts(cells) & match_pattern(cells, _CODE_AFFIX))
+    earlier = reading._replace(kind="number", notation=FixedNotation("number"))
+    result = digest_values(earlier, cells.take(indices).to_pylist())
+    return result._replace(value_indices=indices[result.value_indices])
+
+
+def list_amount_items(
+    reading: ValueReading, texts: Sequence[str], earlier_rows: Rows = NO_ROWS
+) -> list[StoredExclusion]:
+    """Return the item by which a warm start finds the values of such a reader among texts."""
+    is_stored = len(earlier_rows) + len(texts) <= MAX_RELEASED_DIGEST_COUNT
+    rows = digest_amounts(reading, texts).rows if is_stored and reading.kind != "date" else NO_ROWS
+    digests = sort_rows(earlier_rows, rows).tobytes()
+    return [StoredExclusion(column=reading.name, kind="amounts", digests=digests)] * bool(digests)
 
 
 def _list_written_forms(keys: pa.Array, written: pa.Array) -> list[EarlierForms]:

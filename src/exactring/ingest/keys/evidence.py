@@ -11,7 +11,7 @@ import pyarrow as pa
 
 from exactring.ingest.keys.digest_tables import decode_rows
 from exactring.ingest.keys.given import MAX_EXAMPLE_COUNT
-from exactring.ingest.keys.shapes import thin_sample
+from exactring.ingest.keys.shapes import thin_companions, thin_sample
 from exactring.job.arrays import Int64Array
 
 MAX_AFFIX_COUNT = 64  # one more shows that the keys are free text
@@ -123,6 +123,9 @@ class ColumnEvidence(msgspec.Struct, kw_only=True):
     resembled_indices: frozenset[int] = frozenset()
     renamed_indices: frozenset[int] = frozenset()
     containing_keys: tuple[ContainingKey, ...] = ()
+    companions: bytes = b""  # the entries of those that have the digits of a sampled excluded value
+    round_counts: dict[int, int] = {}  # the rows of a sample of the round ones, by their own hash
+    as_amounts: "ColumnEvidence | None" = None  # for ColumnPlan.as_amounts
 
     def list_shape_examples(self) -> list[str]:
         return [item.example for item in self.shapes.values()]
@@ -160,6 +163,7 @@ def merge_columns(parts: Sequence[ColumnEvidence]) -> ColumnEvidence:
     are_flags = all(part.flags is not None for part in parts)
     retained = (part.retained_index for part in parts if part.retained_index is not None)
     containing = {x._replace(key=""): x for x in join_tuples(lambda x: x.containing_keys)[::-1]}
+    amounts = [part.as_amounts for part in parts if part.as_amounts]
     return ColumnEvidence(
         counts=_merge_mappings((part.counts for part in parts), operator.add),
         examples=_merge_mappings((part.examples for part in parts), _merge_examples),
@@ -188,6 +192,9 @@ def merge_columns(parts: Sequence[ColumnEvidence]) -> ColumnEvidence:
         resembled_indices=frozenset(join_tuples(lambda part: part.resembled_indices)),
         renamed_indices=frozenset(join_tuples(lambda part: part.renamed_indices)),
         containing_keys=tuple(sorted(containing.values())),
+        companions=thin_companions(*(decode_rows(part.companions) for part in parts)).tobytes(),
+        round_counts=thin_layouts(_merge_mappings((x.round_counts for x in parts), operator.add)),
+        as_amounts=merge_columns(amounts) if amounts else None,
     )
 
 

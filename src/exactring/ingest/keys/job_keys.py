@@ -41,13 +41,20 @@ from exactring.ingest.keys.canonical import (
     restore_float32_numbers,
 )
 from exactring.ingest.keys.digest_tables import (
+    NO_ROWS,
     DigestTable,
     Rows,
+    contains_rows,
+    decode_rows,
     find_rows,
     open_temporary_table,
     sort_rows,
 )
-from exactring.ingest.keys.earlier_forms import match_earlier_forms
+from exactring.ingest.keys.earlier_forms import (
+    digest_amounts,
+    list_amount_items,
+    match_earlier_forms,
+)
 from exactring.ingest.keys.forms import ValueReading, ValueRows, digest_values
 from exactring.ingest.keys.given import GivenExclusions, describe_variants, read_filters
 from exactring.ingest.keys.lifting import collect_rows
@@ -59,9 +66,10 @@ from exactring.ingest.keys.matching import (
     match_keys,
     unite_masks,
 )
+from exactring.ingest.keys.profiling import has_few_affixes, list_companions
 from exactring.ingest.keys.ranges import get_range_kind, list_order_marks
 from exactring.ingest.keys.selected_records import SelectedRecords
-from exactring.ingest.keys.shapes import match_float_cells
+from exactring.ingest.keys.shapes import describe_keys, match_float_cells, thin_companions
 from exactring.ingest.keys.times import DAY_LENGTH
 from exactring.ingest.options import ColumnFilter, normalize_name
 from exactring.ingest.sources.chunk import Column, Mask, convert_to_mask
@@ -101,6 +109,7 @@ class _PartMatches(NamedTuple):
     has_missing_keys: bool
     misordered_ranges: frozenset[str]
     rounded_keys: list[str]  # examples
+    companions: Rows  # as in ColumnEvidence
 
 
 class JobSelection(NamedTuple):
@@ -175,6 +184,7 @@ def select_job_records(dataset: JobDataset, column_filter: ColumnFilter) -> JobS
         ),
         distinct=DigestTable(content=collect_rows(stored.items, name, "distinct").tobytes()),
         has_given_dates=given.has_dates(),
+        given_sample=sample.tobytes() * _needs_companions(dataset, name),
     )
     has_dates = not list_date_formats(dataset.date_rules, name)
     for first_index, part in _match_parts(dataset, column, has_dates, None, given.values):
@@ -182,8 +192,8 @@ def select_job_records(dataset: JobDataset, column_filter: ColumnFilter) -> JobS
         if value_records is not records:
             value_records.add_mask(first_index, part.has_value)
         parts.append(part[2:])
-    matched_rows, variant_rows, variant_keys, has_missing_keys, misordered, rounded = zip(
-        *parts, strict=True
+    matched_rows, variant_rows, variant_keys, has_missing_keys, misordered, rounded, companions = (
+        zip(*parts, strict=True)
     )
     matched, variants = np.concatenate(matched_rows), pa.concat_arrays(variant_keys)
     is_distinct = np.isin(np.concatenate(variant_rows), matched)
@@ -231,7 +241,15 @@ def select_job_records(dataset: JobDataset, column_filter: ColumnFilter) -> JobS
         items += list_order_marks(new_ranges, frozenset().union(*misordered))
     if len(sample) > 0:
         items.append(StoredExclusion(column=name, kind="sample", digests=sample.tobytes()))
+    if digests := thin_companions(*companions).tobytes():
+        items.append(StoredExclusion(column=name, kind="companions", digests=digests))
     return JobSelection(records, items, value_records)
+
+
+def _needs_companions(dataset: JobDataset, name: str) -> bool:
+    """A profile with few affixes knows each branch. A run of reader 5 keeps its lineage."""
+    profile = dataset.exclusions.get_column(name).profile
+    return not (profile is None or has_few_affixes(profile) or dataset.has_reader_5)
 
 
 def count_job_records(selections: Sequence[JobSelection]) -> list[StoredExclusion]:
@@ -266,9 +284,39 @@ def match_job_items(
         yield first_index, part.is_selected
 
 
-def list_job_items(dataset: JobDataset, column_filter: ColumnFilter) -> list[StoredExclusion]:
-    """Return the part of JobSelection.items that does not depend on the records."""
-    return _read_job_filter(dataset, column_filter)[2]
+def list_job_items(
+    dataset: JobDataset, column_filter: ColumnFilter, has_amounts: bool = False
+) -> list[StoredExclusion]:
+    """Return the part of JobSelection.items that does not depend on the records.
+
+    With has_amounts, also return the result of list_amount_items.
+    """
+    given, _, items = _read_job_filter(dataset, column_filter)
+    return items + list_amount_items(given.reading, given.values if has_amounts else ())
+
+
+def list_restated_amounts(dataset: JobDataset, stored: StoredExclusions) -> list[StoredExclusion]:
+    """Return as "rows" the "amounts" of stored that no key of dataset has, apart from the job's.
+
+    Reader versions 4 and 5 excluded USD-1007 together with EUR-1007, so one alone restates neither.
+    """
+    items = []
+    for index, key in enumerate(dataset.manifest.key_columns):
+        if len(amounts := collect_rows(stored.items, key.name, "amounts")) == 0:
+            continue
+        rules = dataset.manifest.preprocessing.rules
+        reading = ValueReading(key.name, "text", rules, FixedNotation("text"))
+        job_rows = collect_rows(stored.items, key.name, "rows")
+        for _, lines in KeyFile(dataset.directory, dataset.manifest, index).iterate_keys():
+            keys = pc.unique(lines.drop_null())
+            rows, indices, _ = digest_amounts(reading, keys.to_pylist())
+            texts = keys.take(np.unique(indices[find_rows(amounts, rows)[1]]))
+            own_rows, indices, _ = digest_values(reading, texts.to_pylist())
+            included = texts.take(np.unique(indices[~contains_rows(job_rows, own_rows)]))
+            rows = sort_rows(digest_amounts(reading, included.to_pylist()).rows)
+            amounts = amounts[~contains_rows(rows, amounts)]
+        items.append(StoredExclusion(column=key.name, kind="rows", digests=amounts.tobytes()))
+    return items
 
 
 def _read_job_filter(
@@ -486,7 +534,7 @@ def _match_part(
 ) -> _PartMatches:
     """A job selects no variant, and no record that `prepare` excluded, whose key is missing."""
     masks, rows, variant_rows, variant_keys, has_missing_keys = [], [], [], [], False
-    value_masks, misordered, rounded_keys = [], frozenset[str](), []
+    value_masks, misordered, rounded_keys, companions = [], frozenset[str](), [], NO_ROWS
     for first_index, lines in key_file.iterate_keys(start, stop):
         keys = parse_key_lines(lines, has_dates)
         matches = match_keys(column, keys)
@@ -510,6 +558,11 @@ def _match_part(
         value_masks.append(is_selected & has_value[keys.codes])
         is_float, is_inexact = match_float_cells(keys.keys)
         rounded_keys += keys.keys.filter(is_float & is_inexact)[:1].to_pylist()
+        if column.given_sample:
+            is_included = keys.is_present & ~unite_masks(keys, matches.selected)
+            entries = describe_keys(keys).entries[is_included]
+            found = list_companions(decode_rows(column.given_sample), entries)
+            companions = thin_companions(companions, found)
         misordered |= matches.misordered_ranges
         rows.append(matches.given_rows)
         variant_rows.append(matches.variants.rows)
@@ -523,6 +576,7 @@ def _match_part(
         has_missing_keys,
         misordered,
         rounded_keys,
+        companions,
     )
 
 

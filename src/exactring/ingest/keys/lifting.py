@@ -21,7 +21,7 @@ from exactring.ingest.keys.digest_tables import (
     find_rows,
     sort_rows,
 )
-from exactring.ingest.keys.earlier_forms import add_earlier_forms
+from exactring.ingest.keys.earlier_forms import add_earlier_forms, digest_amounts
 from exactring.ingest.keys.forms import ValueReading, digest_values, list_key_forms
 from exactring.ingest.keys.given import GivenExclusions
 from exactring.ingest.keys.key_folding import list_folded_forms
@@ -46,6 +46,7 @@ class CarriedColumn:
     excludes_missing: bool
     distinct: Rows
     sample: Rows
+    amounts: Rows  # of the items of kind "amounts"
     lifted_rows: Rows = field(default_factory=lambda: NO_ROWS)
     lifted_items: list[StoredExclusion] = field(default_factory=list)  # other than lifted_rows
     has_integers: bool = False  # so 007 lifts 7, and is no variant of it
@@ -64,6 +65,7 @@ class CarriedColumn:
             StoredExclusion(column=name, kind="missing") in items,
             collect_rows(items, name, "distinct"),
             thin_sample(decode_rows(stored.value_sample), collect_rows(items, name, "sample")),
+            collect_rows(items, name, "amounts"),
         )
 
     def lift_text(self, reading: ValueReading, text: str) -> bool:
@@ -107,6 +109,9 @@ class CarriedColumn:
             rows = sort_rows(rows, build_rows(rows, np.zeros_like(rows), False))
             self.lifted_rows = sort_rows(self.lifted_rows, rows[self._contains_rows(rows)])
             self.sample = self.sample[~find_rows(sample, self.sample)[1]]
+            if len(self.amounts) > 0:
+                amounts = sort_rows(digest_amounts(reading, [text]).rows)
+                self.amounts = self.amounts[~contains_rows(amounts, self.amounts)]
         if is_integer and was_excluded and re.match("0[0-9]", key):
             self.padded_texts.append(key)
         if reading.kind == "date" or is_integer or not may_be_variant:

@@ -59,6 +59,9 @@ class ColumnPlan(msgspec.Struct, frozen=True, kw_only=True):
     has_earlier_forms: bool = False  # reader version 5 compared none
     # With --lift-exclusion: the carried exclusions before it. Its given values are the lifted ones.
     unlifted: "ColumnPlan | None" = None
+    # The column as an earlier reader version described it, if that took its codes for amounts.
+    as_amounts: "ColumnPlan | None" = None
+    companions: bytes = b""  # see ColumnEvidence; those of earlier inputs
 
     @property
     def name(self) -> str:

@@ -25,10 +25,11 @@ from exactring.ingest.keys.digest_tables import (
     sort_rows,
     store_table,
 )
+from exactring.ingest.keys.earlier_forms import list_amount_items
 from exactring.ingest.keys.evidence import ColumnEvidence, KeyEvidence, merge_columns
 from exactring.ingest.keys.forms import ValueReading
 from exactring.ingest.keys.given import GivenExclusions, read_filters
-from exactring.ingest.keys.lifting import CarriedColumn
+from exactring.ingest.keys.lifting import CarriedColumn, collect_rows
 from exactring.ingest.keys.matching import VALUES, ColumnPlan, digest_variants
 from exactring.ingest.keys.ranges import describe_range, get_range_kind
 from exactring.ingest.options import PrepareOptions, normalize_name
@@ -61,8 +62,8 @@ class ColumnSummary(msgspec.Struct, frozen=True, kw_only=True):
     value_rows: DigestTable = DigestTable()  # pairs of a given value's index and a row of it
     job_rows: DigestTable = DigestTable()  # of the values that only the parent's job has
     lifted_items: tuple[StoredExclusion, ...] = ()
+    amount_items: tuple[StoredExclusion, ...] = ()  # from list_amount_items
     is_widened: bool = False
-    drops_profile: bool = False  # an earlier reader version described the keys as numbers
     has_job_ranges: bool = False  # which only the parent's job has
     padded_lifts: tuple[str, ...] = ()  # the texts like 007 that lifted an integer
 
@@ -279,9 +280,9 @@ def _plan_column(
         has_values = len(kept.table) + len(kept.job_rows) > 0
         stored = replace(stored, kind=kind, type=None, has_amount_digests=has_values)
         kept.stored, kept.has_integers = stored, False
-    drops_profile = (had_amounts or stored.is_converted) and _has_amount_profile(plan, stored)
-    if drops_profile:
-        stored = replace(stored, profile=None)
+    amount_profile = None
+    if (had_amounts or stored.is_converted) and _has_amount_profile(plan, stored):
+        amount_profile, stored = stored.profile, replace(stored, profile=None)
     try:
         for text in options.lifted_exclusions:
             column, equals_sign, value = text.partition("=")
@@ -340,7 +341,13 @@ def _plan_column(
         global_codes=() if name in plan.feature_kinds else (*list_global_codes(plan.rules, name),),
         given_sample=sample.tobytes(),
         has_earlier_forms=plan.reads_all_key_cells and bool(table or len(kept.lifted_rows)),
+        companions=collect_rows(exclusions.items, name, "companions").tobytes(),
     )
+    if amount_profile:
+        earlier = replace(
+            column_plan, kind="number", stored=replace(stored, profile=amount_profile)
+        )
+        column_plan = replace(column_plan, as_amounts=earlier)
     if len(kept.lifted_rows) > 0 or column_plan.distinct != earlier_distinct:
         unlifted = replace(
             column_plan,
@@ -352,13 +359,15 @@ def _plan_column(
         column_plan = replace(column_plan, unlifted=unlifted)
     pairs = np.column_stack([value_indices, find_rows(given_rows, rows)[0]]).view(np.uint64)
     lifted = StoredExclusion(column=name, kind="rows", digests=kept.lifted_rows.tobytes())
+    may_restate = plan.reads_all_key_cells and options.preprocessing and name in plan.roles.keys
+    restated = given.values if may_restate else ()
     return column_plan, ColumnSummary(
+        amount_items=tuple(list_amount_items(given.reading, restated, kept.amounts)),
         readings=(*readings,),
         carried_value_count=count_values(table.load_rows()),
         new_value_count=count_values(given_rows[~contains_rows(table.load_rows(), given_rows)]),
         carries_missing=kept.excludes_missing,
         has_job_ranges=has_job_ranges,
-        drops_profile=drops_profile,
         padded_lifts=tuple(kept.padded_texts),
         value_rows=store_table(directory, [pairs]),
         job_rows=store_table(directory, [job_rows[~contains_rows(kept.lifted_rows, job_rows)]]),

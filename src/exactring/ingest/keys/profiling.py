@@ -12,6 +12,7 @@ from exactring.ingest.keys.canonical import ColumnKeys
 from exactring.ingest.keys.counters import remove_sentinels
 from exactring.ingest.keys.digest_tables import (
     Rows,
+    contains_rows,
     decode_rows,
     digest_texts,
     find_rows,
@@ -40,6 +41,7 @@ from exactring.ingest.keys.shapes import (
     describe_keys,
     describe_written_keys,
     find_containing_keys,
+    thin_companions,
     thin_sample,
 )
 from exactring.ingest.keys.times import DAY_LENGTH
@@ -151,6 +153,9 @@ def profile_keys(
     evidence.counts["any_text"] = int((masks["text"] & keys.is_present).sum())
     evidence.counts["any_padded"] = int((masks["padded"] & keys.is_present).sum())
     evidence.counts["chance"] = _count_chance_floats(described.numbers, row_counts * is_included)
+    evidence.round_counts = _count_round_keys(described, row_counts * is_included)
+    values = _unite_samples(column.stored.value_sample, column.given_sample)
+    evidence.companions = list_companions(values, described.entries[is_included]).tobytes()
     has_value = matches.selected.get(VALUES) if matches else None
     if column.stored.profile and matches and has_value is not None:
         has_few = has_few_affixes(profile)
@@ -181,10 +186,23 @@ def profile_keys(
         )
         evidence.examples["resembling"] = list_examples(keys, is_resembling)
         if column.stored.profile and column.compares_keys:
+            is_compared &= ~contains_rows(decode_rows(column.companions), described.entries)
             evidence.containing_keys = _list_containing_keys(
                 column, keys, described, is_compared, is_resembling, ~has_known_affix
             )
     return evidence
+
+
+def list_companions(values: Rows, entries: Rows) -> Rows:
+    """Return those of entries that have the digits of one of values, which is a sample."""
+    return thin_companions(entries[find_rows(values, entries, np.uint64(0))[1]])
+
+
+def _count_round_keys(described: KeyDescriptions, row_counts: Int64Array) -> dict[int, int]:
+    indices = np.flatnonzero(described.is_round & (row_counts > 0))
+    hashes, groups = np.unique(described.entries[indices, 1] >> np.uint64(1), return_inverse=True)
+    counts = np.bincount(groups, row_counts[indices]).astype(np.int64)
+    return dict(zip(*(x[: MAX_LAYOUT_COUNT + 1].tolist() for x in (hashes, counts)), strict=True))
 
 
 def _list_conversion_examples(

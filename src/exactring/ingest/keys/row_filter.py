@@ -2,7 +2,6 @@
 
 import dataclasses
 import functools
-import re
 import tempfile
 from collections.abc import Sequence
 from pathlib import Path
@@ -12,7 +11,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from exactring.datasets.manifest import KeyColumn
-from exactring.datasets.stored_exclusions import StoredExclusions
+from exactring.datasets.stored_exclusions import StoredExclusion, StoredExclusions
 from exactring.datasets.stored_keys import StoredKeyColumn
 from exactring.engines.engine import Engine, map_chunks
 from exactring.ingest.keys.accounting import account_exclusions
@@ -84,15 +83,12 @@ def build_row_filter(
         for item in key_columns
         if item.type in ("integer", "day")
     )
-    carried = CarriedExclusions(StoredExclusions(columns=typed_columns), Path())
-    # A feature may be numeric only because `prepare` excluded its one code like 007.
-    padded_names = {
-        normalize_name(item.column)
-        for item in excluded_filters
-        if any(re.fullmatch(r"\s*0[0-9]+\s*", value) for value in item.values or ())
-    }
-    inferred = frozenset(x for x in padded_names if read_plan.feature_kinds.get(x) == "number")
-    read_plan = replace(read_plan, roles=replace(read_plan.roles, inferred=inferred))
+    distinct_items = tuple(
+        StoredExclusion(column=name, kind="distinct", digests=digests)
+        for name, digests in (plan.stored.distinct_keys or {}).items()
+    )
+    stored = StoredExclusions(items=distinct_items, columns=typed_columns)
+    carried = CarriedExclusions(stored, Path())
     read_plan = adopt_stored_keys(read_plan, options, carried)
     with tempfile.TemporaryDirectory(prefix="exactring-") as name:
         key_plan = plan_keys(read_plan, options, carried, directory := Path(name))

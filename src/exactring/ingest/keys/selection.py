@@ -153,6 +153,11 @@ def _gather_evidence(column: _MatchedColumn, is_included: Mask, first_index: int
     if not is_included.all():
         included_counts = np.bincount(keys.codes[is_included], minlength=len(keys.keys))
     evidence = profile_keys(plan, keys, included_counts * ~matches.is_distinct, matches)
+    if plan.as_amounts:
+        amounts = read_keys(replace(cells, notation=FixedNotation("number")), "number")
+        evidence.as_amounts = profile_keys(
+            plan.as_amounts, amounts, included_counts * ~matches.is_distinct, matches
+        )
     evidence.selected_counts = {
         name: int(row_counts @ mask) for name, mask in matches.selected.items()
     }

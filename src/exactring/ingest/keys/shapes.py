@@ -197,6 +197,11 @@ def thin_sample(*parts: Rows) -> Rows:
     return sort_rows(entries)[:SAMPLE_SIZE].copy()
 
 
+def thin_companions(*parts: Rows) -> Rows:
+    """Several keys may have the digits of each of SAMPLE_SIZE values."""
+    return sort_rows(*parts)[: 4 * SAMPLE_SIZE]
+
+
 def estimate_key_count(sample: bytes) -> float:
     """Return the number of distinct keys from which thin_sample gave sample, and at least 1."""
     entries = decode_rows(sample)

@@ -3,9 +3,11 @@
 from collections import defaultdict
 from collections.abc import Iterable, Mapping
 
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from exactring.datasets.manifest import ValueRules
+from exactring.datasets.stored_exclusions import StoredExclusions
 from exactring.datasets.stored_notation import copy_date_rules
 from exactring.datasets.stored_schema import StoredSchema
 from exactring.ingest.plan.evidence import ReadEvidence
@@ -45,6 +47,16 @@ def build_schema(plan: ReadPlan, by_source: Mapping[int, ReadEvidence]) -> Store
         date_orders={name: order for name in orders if (order := get_only_choice(orders[name]))},
         date_rules=copy_date_rules(plan.rules, ValueRules()),
     )
+
+
+def add_distinct_keys(plan: ReadPlan, exclusions: StoredExclusions) -> StoredSchema:
+    """Return plan.schema with the variants that exclusions keep in numeric features."""
+    digests = {
+        item.column: item.digests
+        for item in exclusions.items
+        if item.kind == "distinct" and plan.feature_kinds.get(item.column) == "number"
+    }
+    return replace(plan.schema, distinct_keys=(plan.reads_all_key_cells and digests) or UNSET)
 
 
 def _select_ambiguous(plan: ReadPlan, cells: NotationEvidence) -> NotationEvidence:

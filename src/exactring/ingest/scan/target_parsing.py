@@ -17,14 +17,17 @@ from exactring.datasets.hazards import (
     get_hazard_layout,
 )
 from exactring.datasets.manifest import MAX_TARGET_COUNT, Preprocessing, Target, ValueRules
+from exactring.datasets.stored_distributions import DurationSummary
 from exactring.datasets.targets import TargetMatrix
 from exactring.errors import InputError
+from exactring.ingest.distributions.value_statistics import compute_magnitudes, measure_values
 from exactring.ingest.fit.diagnosis import ColumnParser
 from exactring.ingest.fit.labels import check_label_count, list_other_labels, read_positive_labels
 from exactring.ingest.options import PrepareOptions, normalize_name
 from exactring.ingest.scan.parsed_rows import ParsedRows
 from exactring.ingest.sources.chunk import Chunk
 from exactring.ingest.values.notation import Notation
+from exactring.ingest.values.numbers import parse_numbers
 from exactring.ingest.values.target_matrix import (
     parse_durations,
     parse_events,
@@ -68,8 +71,22 @@ class TargetEvidence(msgspec.Struct):
     labels: dict[str, set[str]] = {}  # by column
     record_counts: dict[str, int] = {}  # by event, or NO_EVENT
     weight_sums: dict[str, np.ndarray] = {}  # the same, by segment
+    duration_statistics: np.ndarray | None = None  # from measure_values
+
+    def summarize_durations(self) -> DurationSummary | None:
+        if self.duration_statistics is None:
+            return None
+        censored_count = self.record_counts.get(NO_EVENT, 0)
+        return DurationSummary(
+            event_count=sum(self.record_counts.values()) - censored_count,
+            censored_count=censored_count,
+            magnitude=float(compute_magnitudes(self.duration_statistics)[0]),
+        )
 
     def add_evidence(self, other: "TargetEvidence") -> None:
+        if (statistics := other.duration_statistics) is not None:
+            own = self.duration_statistics
+            self.duration_statistics = statistics if own is None else own + statistics
         for name, texts in other.labels.items():
             self.labels.setdefault(name, set()).update(texts)
             check_label_count(self.labels[name], name)
@@ -131,6 +148,9 @@ class TargetParser:
             counts = np.bincount(outcomes.events % len(sums), minlength=len(sums)).tolist()
             evidence.weight_sums = dict(zip([*events, NO_EVENT], sums, strict=True))
             evidence.record_counts = dict(zip([*events, NO_EVENT], counts, strict=True))
+            durations = parse_numbers(chunk.get_column(layout.duration_column, self._rules))
+            values = durations.clip(max=np.finfo(np.float32).max).astype(np.float32)[None]
+            evidence.duration_statistics = measure_values(values, np.zeros((1, 4), np.float32))
             arrays = [np.frombuffer("\n".join(events).encode(), np.uint8), *outcomes]
         with self._lock:
             self.evidence.add_evidence(evidence)

@@ -7,14 +7,17 @@ from typing import NamedTuple
 import numpy as np
 
 from exactring.datasets.hazards import format_horizon, get_hazard_layout
-from exactring.datasets.manifest import SEGMENT_COUNT, TARGET_SCALE, Manifest
+from exactring.datasets.manifest import SEGMENT_COUNT, TARGET_SCALE, Manifest, hash_manifest
+from exactring.datasets.stored_distributions import DurationSummary, read_distributions
 from exactring.errors import InputError
 from exactring.ingest.options import normalize_name
+from exactring.ingest.parent_files import ParentFiles
 from exactring.ingest.scan.target_parsing import TargetEvidence
 from exactring.ingest.sources.listing import Warn
 
 _MIN_EARLY_EVENT_SHARE = 1e-4  # horizons in days for durations in seconds give about 1e-5
 _MAX_RATIO = 4.0
+_MIN_UNIT_RATIO = 1.8  # quarters for half years give 2
 _MIN_EVENT_COUNT = 30  # that one of two datasets must have, or predict for the other
 
 
@@ -29,7 +32,7 @@ class _Endings(NamedTuple):
 def check_duration_unit(
     manifest: Manifest,
     evidence: TargetEvidence,
-    parent: Manifest | None,
+    parent: ParentFiles | None,
     allow_unknown: Collection[str],
     spellings: Mapping[str, str],
     warn: Warn,
@@ -47,18 +50,30 @@ def check_duration_unit(
     has_events = events[:-1].reshape(-1, SEGMENT_COUNT).any(axis=1)
     if empty := [format_horizon(x) for x in np.compress(~has_events, layout.horizons)]:
         warn(f"column {spelling!r} has no event in the intervals that end at {empty[:10]}. {note}")
-    if parent and (change := _describe_change(parent, manifest)):
+    if parent and (change := _describe_change(parent, manifest, evidence)):
         message = f"column {spelling!r} may have another unit than in --preprocessing: {change}"
         if layout.duration_column not in map(normalize_name, allow_unknown):
             raise InputError(f"{message}. Convert it, or pass --allow-unknown {spelling}")
         warn(message)
 
 
-def _describe_change(parent: Manifest, manifest: Manifest) -> str | None:
+def _describe_change(
+    files: ParentFiles, manifest: Manifest, evidence: TargetEvidence
+) -> str | None:
     """A change of the risk moves the events. Another unit moves the censored records too."""
+    parent = files.manifest
     earlier, layout = (get_hazard_layout(x.preprocessing.targets or ()) for x in (parent, manifest))
     if not (earlier and layout and earlier[:2] == layout[:2]):
         return None
+    stored = read_distributions(files.directory, hash_manifest(parent))
+    summary = evidence.summarize_durations()
+    if (
+        stored
+        and stored.durations
+        and summary
+        and (text := _describe_scale(stored.durations, summary))
+    ):
+        return text
     if (horizon := max({*earlier.horizons} & {*layout.horizons}, default=None)) is None:
         return None
     before, after = (_summarize_endings(item, horizon) for item in (parent, manifest))
@@ -76,6 +91,22 @@ def _describe_change(parent: Manifest, manifest: Manifest) -> str | None:
     return (
         f"{after.event_share:.2%} of the records have an event up to --horizon "
         f"{format_horizon(horizon)}, and {before.event_share:.2%} did there"
+    )
+
+
+def _describe_scale(before: DurationSummary, after: DurationSummary) -> str | None:
+    """A unit scales the durations alone. Another risk or follow-up time moves the events too."""
+    counts = [count for x in (before, after) for count in (x.event_count, x.censored_count)]
+    if min(counts) < _MIN_EVENT_COUNT or not (before.magnitude and after.magnitude):
+        return None
+    octaves = after.magnitude - before.magnitude
+    odds_octaves = math.log2(counts[2] / counts[3] * counts[1] / counts[0])
+    if abs(octaves) < max(math.log2(_MIN_UNIT_RATIO), 2 * abs(odds_octaves)):
+        return None
+    return (
+        f"the durations are on average about {2 ** abs(octaves):.1f} times "
+        f"{'longer' if octaves > 0 else 'shorter'}, but about the same share of the records has an "
+        "event"
     )
 
 

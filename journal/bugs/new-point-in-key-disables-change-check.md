@@ -1,0 +1,11 @@
+# One key with a point switched off the refusal of changed keys
+
+**Found by** the independent test of input. After one `102100.1` or `N.A.` among integer keys, or with keys like `100021.01`, a week of `LN-100063`, hashes or blanks was accepted, and the erased borrower trained again.
+
+**Cause.** A column of numbers counted as amounts, which have no shape, if any earlier pattern had a point. The profile keeps a pattern for good.
+
+**Fix.** Only the patterns of fractions count, and in a key only above the share of stray keys. A key with excluded values has identifiers even then, unless it has fewer than 20 keys or negative ones. The check of keys that a float has rounded uses the same share.
+
+**Test.** `test_key_with_a_point_does_not_make_identifiers_amounts` in `tests/ingest/keys/test_changes.py`.
+
+**Cost.** A column of amounts that is no feature, and has an excluded value, is now compared like a key. In 240 ordinary weeks of four kinds of positive amounts, that refused 9, all after a first week of 40 rows, for their first whole number.
