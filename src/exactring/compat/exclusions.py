@@ -61,7 +61,7 @@ from exactring.ingest.options import PrepareOptions
 from exactring.ingest.sources.chunk import Mask
 from exactring.ingest.values.notation import FixedNotation
 from exactring.ingest.values.text import build_text_array
-from exactring.object_store import parse_path
+from exactring.object_store import is_directory, is_present, parse_path
 
 _BUNDLE_SUBDIRECTORY = "preprocessing"
 
@@ -70,7 +70,7 @@ def read_carried_exclusions(options: PrepareOptions, work_directory: Path) -> Ca
     """Return those of options.preprocessing. Converted tables are written to work_directory."""
     assert options.preprocessing is not None
     directory = path = parse_path(options.preprocessing)
-    if (path / _BUNDLE_SUBDIRECTORY).is_dir():
+    if is_directory(path / _BUNDLE_SUBDIRECTORY):
         directory = path / _BUNDLE_SUBDIRECTORY
     if (manifest := read_manifest(directory)).format_version > 3:
         if directory.name == _BUNDLE_SUBDIRECTORY and is_bundle(directory.parent):
@@ -245,7 +245,7 @@ def _add_profile(column: StoredKeyColumn, directory: Path, manifest: Manifest) -
     names = [item.name for item in manifest.key_columns]
     if not column.is_converted or column.kind == "date" or column.name not in names:
         return column
-    if not (directory / get_keys_name(index := names.index(column.name))).exists():
+    if not is_present(directory / get_keys_name(index := names.index(column.name))):
         return column
     total, blocks = ColumnEvidence(), iterate_key_lines(directory, manifest, index)
     with LocalEngine() as engine:

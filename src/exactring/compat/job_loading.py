@@ -32,6 +32,7 @@ from exactring.job.job_file import (
 from exactring.job.record_sets import check_listed_size, pack_ranges
 from exactring.job.spec import MAX_LISTED_RANGE_COUNT, Exclusion, Job, JobPaths, WarmStart
 from exactring.numerics.sampling.excluded_records import collect_excluded_records
+from exactring.object_store import is_present
 
 if TYPE_CHECKING:
     from exactring.ingest.keys.job_keys import JobDataset, JobSelection
@@ -54,7 +55,7 @@ def load_job(
     selected. moved_dataset is read if data.path no longer has a dataset.
     """
     (job_file, paths), numeric_indices, manifest = parse_job_file(job_path), None, None
-    if moved_dataset and paths.dataset and not (paths.dataset / MANIFEST_NAME).exists():
+    if moved_dataset and paths.dataset and not is_present(paths.dataset / MANIFEST_NAME):
         paths = replace(paths, dataset=moved_dataset.resolve())
     if paths.dataset is not None:
         data = read_data_summary(paths.dataset)
