@@ -10,4 +10,4 @@
 
 **Test.** `test_partition_that_was_excluded_by_index_is_scored_alone`.
 
-**Cost.** The files are hashed once more in that case. A bundle of an earlier release has no cell hashes, and needs `--allow-unknown`: its lineage has neither a file's partition value nor its row count, so it cannot tell an excluded file from a renamed one.
+**Cost.** The files are hashed once more in that case. A bundle of an earlier release has no cell hashes, and needs `--allow-unknown`: its lineage has neither a file's partition value nor its row count, so it cannot tell an excluded file from a renamed one, [except at either end](KB50-labels-and-partitions-of-old-models.md).

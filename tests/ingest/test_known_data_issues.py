@@ -1,4 +1,4 @@
-"""Open bugs of exclusions and input. Each test asserts the correct behaviour."""
+"""Former known issues of exclusions and input."""
 
 import contextlib
 import json
@@ -15,28 +15,11 @@ from tests.support.exclusions import (
     exclude_values,
     list_job_excluded,
 )
-from tests.support.ingest.exact_exclusions import LONG_KEYS, format_table, select_rows
+from tests.support.ingest.exact_exclusions import format_table, select_rows
 from tests.support.ingest.training_rows import assert_accepted, build_table
 from tests.support.tables import format_csv
 
 RELEASED = Dialect(reader_version=3)
-
-
-def expect_failure(reason, raises=AssertionError):
-    return pytest.mark.xfail(strict=True, raises=raises, reason=reason)
-
-
-@expect_failure("a job on a dataset of an earlier release compares as floats or as text")
-@pytest.mark.parametrize(
-    ("cells", "selection", "expected"),
-    [
-        ([*LONG_KEYS, "7"], f'values = ["{LONG_KEYS[5]}"]', [5]),
-        ([100, 900, 20000, 100000], "minimum = 20000\nmaximum = inf", [2, 3]),
-    ],
-)
-def test_job_on_a_released_dataset_compares_exactly(preparer, cells, selection, expected):
-    select_rows(preparer, cells, keys=["id"], dialect=RELEASED)
-    assert list_job_excluded(preparer.output, f'column = "id"\n{selection}') == expected
 
 
 def test_parquet_copy_of_a_csv_file_does_not_double_the_records(preparer):

@@ -67,3 +67,13 @@ def test_rebuild_accepts_the_labels_that_prepare_accepted(tmp_path, monkeypatch)
     rebuild_dataset(bundle, source, tmp_path / "rebuilt")
     manifests = [tmp_path / name / "manifest.json" for name in ("dataset", "rebuilt")]
     assert manifests[0].read_bytes() == manifests[1].read_bytes()
+
+
+def test_format_1_has_one_dataset_for_two_meanings_of_a_label(preparer):
+    """After the second table, 3 can only be a respelled 03."""
+    options = {"positive_labels": ["03"], "format_version": 1}
+    files = []
+    for negative_label in "3", "2":
+        preparer.prepare_inputs(build_table("03", negative_label, "1"), **options)
+        files.append({path.name: path.read_bytes() for path in preparer.output.iterdir()})
+    assert files[0] == files[1]

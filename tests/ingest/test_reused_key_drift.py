@@ -82,6 +82,12 @@ def test_prepare_accepts_a_new_category_in_a_week_without_missing_values(prepare
     assert prepare_week(preparer, key_counts).manifest.record_count == sum(key_counts.values())
 
 
+def test_fill_value_has_the_bytes_of_a_new_category():
+    filled = build_rows(WEEK_2 | {None: 700})
+    filled = filled.set_column(0, "servicer", filled["servicer"].fill_null("BIRCH"))
+    assert filled.equals(build_rows(WEEK_2 | {None: 0, "BIRCH": 700}))
+
+
 def test_prepare_accepts_a_growing_key_beside_excluded_missing_values(preparer):
     preparer.prepare_inputs(build_rows({"ACME": 30_000, "ZENITH": 67_000, None: 3000}))
     key_counts = {"ACME": 32_000, "ZENITH": 65_000, None: 3000}
@@ -89,7 +95,6 @@ def test_prepare_accepts_a_growing_key_beside_excluded_missing_values(preparer):
     assert result.manifest.included_count == 97_000
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it stored no rare_keys")
 def test_released_model_refuses_an_added_key_as_a_fill_value(preparer):
     preparer.prepare_inputs(build_rows(SMALL_KEYS | {None: 400}), format_version=2)
     prepare_week(preparer, WEEK_2, format_version=2)
@@ -97,6 +102,7 @@ def test_released_model_refuses_an_added_key_as_a_fill_value(preparer):
     path.write_text(json.dumps({name: fields[name] for name in ("dataset_hash", "columns")}))
     with pytest.raises(InputError, match="instead of filling them"):
         preparer.encode_inputs(build_rows(FILLED))
+    preparer.encode_inputs(build_rows(WEEK_2 | {None: 0}))
 
 
 def test_small_filled_share_of_an_added_key_is_refused(preparer):

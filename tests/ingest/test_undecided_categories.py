@@ -136,11 +136,48 @@ def test_released_model_keeps_a_known_code_beside_decimal_commas(preparer):
     assert encode_cells(preparer, cells, ["21,5"] * 3, ";") == expected
 
 
-@pytest.mark.xfail(strict=True, reason="the known key 2 may be that of the code 2.000")
-@pytest.mark.parametrize(("version", "age"), [(3, "21,5"), (4, "21")])
-def test_released_model_reads_an_unknown_grouped_category_as_unknown(preparer, version, age):
-    prepare_keys(preparer, [2, 7], ".", dialect=Dialect(reader_version=version))
-    assert encode_cells(preparer, ["2.000"], [age], ";") == [OTHER_CATEGORY]
+def test_model_of_reader_4_refuses_a_grouped_category_that_would_be_a_known_one(preparer):
+    expected = prepare_keys(preparer, [2, 7], ".", dialect=Dialect(reader_version=4))
+    with pytest.raises(InputError, match="could be decimal or group thousands"):
+        encode_cells(preparer, ["2.000"], ["21"], ";")
+    assert encode_cells(preparer, ["2.000"], ["21.5"], ";") == expected[:1]
+    assert encode_cells(preparer, ["2.000"], ["21"], ",") == expected[:1]
+
+
+def test_model_of_reader_3_names_a_grouped_category_that_it_reads_as_a_known_one(preparer):
+    expected = prepare_keys(preparer, [2, 7], ".", dialect=RELEASED)
+    assert encode_cells(preparer, ["2.000"], ["21,5"], ";") == expected[:1]
+    assert "--decimal-mark id=," in str(preparer.warnings)
+    dialect = Dialect(column_decimal_marks={"id": ","})
+    assert encode_cells(preparer, ["2.000"], ["21,5"], ";", dialect=dialect) == [OTHER_CATEGORY]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its key 2 may be the code 2.000")
+def test_model_of_reader_3_reads_an_unknown_grouped_category_as_unknown(preparer):
+    results = [
+        preparer.prepare_text(format_table([key, "A"] * 2), categorical=["id"], dialect=RELEASED)
+        for key in ("2.000", "2")
+    ]
+    if results[0].dataset_hash != results[1].dataset_hash:
+        pytest.fail("the datasets of the code and of the number differ")
+    assert encode_cells(preparer, ["2.000"], ["21,5"], ";") == [OTHER_CATEGORY]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a decimal 2.000 has the same bytes")
+def test_grouped_category_in_a_comma_separated_file_is_unknown(preparer):
+    prepare_keys(preparer, [2, 7], ".")
+    assert encode_cells(preparer, ["2.000"], ["21"], ",") == [OTHER_CATEGORY]
+
+
+@pytest.mark.parametrize("cell", ["2.000", "2,0"])
+def test_later_dataset_of_reader_3_names_the_categories_that_ignore_the_mark(preparer, cell):
+    source = preparer.write_file(format_table([cell, "2"] * 2, ";", rate=["1,5", "2,5"] * 2))
+    preparer.prepare_inputs(source, categorical=["id"], dialect=RELEASED)
+    result = preparer.prepare_inputs(source, preprocessing=preparer.output)
+    preparer.encode_inputs(source)
+    for warnings in result.warnings, preparer.warnings:
+        assert "make a cold start" in str(warnings)
+    assert "cold start" not in str(preparer.prepare_inputs(source, categorical=["id"]).warnings)
 
 
 @pytest.mark.xfail(strict=True, reason="training stored one key for 2.000 and 2")

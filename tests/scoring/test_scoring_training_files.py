@@ -66,13 +66,35 @@ def test_partition_that_was_excluded_by_index_is_scored_alone(tmp_path):
         api.predict(bundle, tmp_path / "in")
 
 
-@pytest.mark.xfail(strict=True, raises=InputError, reason="a released bundle has no cell hashes")
-def test_excluded_partition_of_a_released_bundle_is_scored_alone(tmp_path):
-    for index, name in enumerate(["Acme", "Birch", "Cedar"]):
-        write_rows(tmp_path / "in" / f"servicer={name}" / "a.csv", build_rows(index))
+@pytest.mark.parametrize(
+    "index",
+    [
+        0,
+        2,
+        pytest.param(
+            1, marks=pytest.mark.xfail(strict=True, raises=InputError, reason="no file has a range")
+        ),
+    ],
+)
+def test_excluded_partition_of_a_released_bundle_is_scored_alone(tmp_path, index):
+    paths = [tmp_path / "in" / f"servicer={name}" for name in ("Acme", "Birch", "Cedar")]
+    for number, path in enumerate(paths):
+        write_rows(path / "a.csv", build_rows(number))
+    excluded_rows = [(40 * index, 40 * index + 40)]
     bundle = build_bundle(
-        tmp_path, tmp_path / "in", keys=["id"], excluded_rows=[(80, 120)], format_version=3
+        tmp_path, tmp_path / "in", keys=["id"], excluded_rows=excluded_rows, format_version=3
     )
     convert_to_format_1(bundle)
     edit_lineage(bundle, lambda item: [x.pop("cell_hashes") for x in item["dataset"]["sources"]])
-    assert len(api.predict(bundle, tmp_path / "in" / "servicer=Cedar")) == 40
+    with pytest.raises(InputError, match="unknown keys"):
+        api.predict(bundle, paths[index - 1].rename(tmp_path / "in/servicer=Other"))
+    assert len(api.predict(bundle, paths[index])) == 40
+
+
+def test_partly_excluded_partition_of_a_released_bundle_is_refused_under_another_value(tmp_path):
+    for index, name in enumerate(["Acme", "Birch"]):
+        write_rows(tmp_path / "in" / f"servicer={name}" / "a.csv", build_rows(index))
+    options = {"keys": ["id"], "excluded_rows": [(50, 80)], "format_version": 3}
+    bundle = build_bundle(tmp_path, tmp_path / "in", **options)
+    with pytest.raises(InputError, match="unknown keys"):
+        api.predict(bundle, (tmp_path / "in/servicer=Birch").rename(tmp_path / "in/servicer=B"))

@@ -1,6 +1,7 @@
 """The commands `prepare` and `samples`."""
 
 import dataclasses
+import io
 import itertools
 import re
 import sys
@@ -26,6 +27,7 @@ from exactring.ingest.options import (
     Dialect,
     PrepareOptions,
 )
+from exactring.ingest.packed_texts import PackedTexts
 from exactring.object_store import parse_path
 from exactring.system.imports import shorten_imports
 
@@ -297,12 +299,14 @@ def parse_filters(
     for column, path in _split_assignments("--exclude-file", files):
         try:
             _check_line_count(parse_path(path))
-            text = parse_path(path).read_text(encoding="utf-8-sig")
+            with io.TextIOWrapper(parse_path(path).open("rb"), "utf-8-sig") as file:
+                cells = (line.removesuffix("\n") for line in file if not line.isspace())
+                if removes_quotes:
+                    cells = (_unquote_cell(cell) if '"' in cell else cell for cell in cells)
+                texts = PackedTexts.from_texts(cells)
         except (OSError, UnicodeError) as error:
             raise InputError(f"--exclude-file {path}: {error}") from error
-        cells: Iterator[str] = filter(str.strip, text.split("\n"))
-        cells = map(_unquote_cell, cells) if removes_quotes and '"' in text else cells
-        yield ColumnFilter(column=column, values=list(cells))
+        yield ColumnFilter(column=column, values=texts)
     for column, bounds in _split_assignments("--exclude-range", ranges):
         minimum, dots, maximum = bounds.partition("..")
         if not dots:

@@ -76,7 +76,7 @@ def load_job(
         job_file = replace(job_file, numerics_version=default_version)
     resolver = _ExclusionResolver(paths.dataset, manifest, keep_distinct)
     exclusions = resolver.resolve_sections(job_file.data.exclusions)
-    paths = replace(paths, bitmaps=resolver.bitmaps)
+    paths = replace(paths, bitmaps=resolver.bitmaps, wrong_selections=resolver.wrong_selections)
     job_file = _normalize_column_names(job_file)
     job = resolve_job(job_file, data, exclusions, warm_start_hash, numeric_indices)
     check_listed_size(
@@ -140,6 +140,7 @@ class _ExclusionResolver:
         self._dataset: JobDataset | None = None
         self._selections: list[JobSelection] = []
         self.bitmaps: dict[str, bytes] = {}  # of the exclusions that need one, by hash
+        self.wrong_selections: dict[int, str] = {}  # as in JobPaths
 
     def resolve_sections(self, sections: Sequence[ExclusionSection]) -> list[Exclusion]:
         exclusions = [item for section in sections for item in self._resolve_section(section)]
@@ -176,7 +177,7 @@ class _ExclusionResolver:
                 "no record of a dataset of reader version 3 or lower; to exclude the records "
                 f"without a key, pass --exclude-value {section.column}= to `prepare`"
             )
-        selected = self._select_records(_build_filter(section, self._manifest))
+        selected = self._select_records(_build_filter(section, self._manifest), section.from_step)
         if selected.bitmap is not None:
             records = selected.describe_bitmap()
             self.bitmaps[str(records.bitmap_hash)] = selected.bitmap.tobytes()
@@ -187,7 +188,7 @@ class _ExclusionResolver:
             return [build_exclusion(start=start, stop=stop, records=pack_ranges(ranges))]
         return [build_exclusion(start=start, stop=stop) for start, stop in ranges.tolist()]
 
-    def _select_records(self, column_filter: ColumnFilter) -> "SelectedRecords":
+    def _select_records(self, column_filter: ColumnFilter, from_step: int) -> "SelectedRecords":
         directory, manifest = self._directory, self._manifest
         if directory is None or manifest is None:
             raise InputError(
@@ -195,9 +196,16 @@ class _ExclusionResolver:
             )
         # Imported here, so that only jobs with such an exclusion load PyArrow.
         if manifest.format_version <= 3:
+            from exactring.compat.readers.exclusions.exact_selection import describe_wrong_selection
             from exactring.compat.readers.exclusions.key_columns import find_matching_records
 
-            return find_matching_records(directory, column_filter, self._keep_distinct, manifest)
+            records = find_matching_records(directory, column_filter, self._keep_distinct, manifest)
+            if not _has_exact_keys(manifest) and (
+                message := describe_wrong_selection(directory, manifest, column_filter, records)
+            ):
+                _logger.warning(message)
+                self.wrong_selections[from_step] = message
+            return records
         from exactring.ingest.keys import job_keys
 
         self._dataset = self._dataset or job_keys.JobDataset(directory, manifest)

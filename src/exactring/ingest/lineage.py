@@ -19,6 +19,7 @@ from exactring.datasets.stored_lineage import (
     redact_source,
 )
 from exactring.ingest.options import MATRIX_OPTION_NAMES, ColumnFilter, Dialect, PrepareOptions
+from exactring.ingest.packed_texts import BLOCK_TEXT_COUNT
 from exactring.ingest.sources.file_hashes import SourceHasher
 from exactring.ingest.sources.listing import Inputs, Source, list_sources
 from exactring.system.files import write_durably
@@ -85,9 +86,11 @@ def describe_filter(column_filter: ColumnFilter) -> dict[str, object]:
     """Values are often erasure requests, so only their count and their hash are kept."""
     if column_filter.values is None:
         return {name: value for name, value in vars(column_filter).items() if value is not None}
-    lines = "\n".join([*map(str.strip, column_filter.values), ""])
+    digest, texts = hashlib.sha256(), map(str.strip, column_filter.values)
+    while block := list(itertools.islice(texts, BLOCK_TEXT_COUNT)):
+        digest.update("\n".join([*block, ""]).encode(errors="surrogateescape"))
     return {
         "column": column_filter.column,
         "value_count": len(column_filter.values),
-        "values_sha256": hashlib.sha256(lines.encode(errors="surrogateescape")).hexdigest(),
+        "values_sha256": digest.hexdigest(),
     }

@@ -48,6 +48,7 @@ from exactring.ingest.part_owners import read_part_owner
 from exactring.ingest.plan.draft import draft_plan
 from exactring.ingest.plan.duplicate_files import check_duplicate_files
 from exactring.ingest.plan.kinds import report_inferences
+from exactring.ingest.plan.new_input import report_unmarked_categories
 from exactring.ingest.plan.schema import add_distinct_keys
 from exactring.ingest.rebuild.verifier import RebuildVerifier
 from exactring.ingest.result import PrepareResult
@@ -170,10 +171,15 @@ def _run_stages(
         read_plan, key_plan = scanned.plan.read_plan, scanned.plan.key_plan
         warnings.update(*(scan.result.warnings for scan in scanned.scans))
         report_inferences(read_plan, warn)
+        read_evidence = [item for scan in scanned.scans for item in scan.result.read_evidence]
+        for split, item in zip(read_plan.splits, read_evidence, strict=True):
+            report_unmarked_categories(
+                read_plan.get_notation(split.source_index), item.notation, warn
+            )
 
         evidence = [item for scan in scanned.scans for item in scan.result.key_evidence]
         if rebuild:
-            row_counts = [x.row_count for scan in scanned.scans for x in scan.result.read_evidence]
+            row_counts = [item.row_count for item in read_evidence]
             rebuild.check_row_counts([x.source_index for x in read_plan.splits], row_counts)
         hashes = merge_split_hashes(read_plan, [x for s in scanned.scans for x in s.result.hashes])
         if rebuild:

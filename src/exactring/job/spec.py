@@ -263,6 +263,8 @@ class JobPaths(Struct, frozen=True):
     row_maps: tuple[RowMap, ...] = ()  # by table, if warm_start has other vocabularies
     bitmaps: dict[str, bytes] = {}
     bitmap_directory: Path | None = None  # a bundle's, which has all bitmaps of its job
+    # By from_step: why a run that does not yet have the exclusions of that step must refuse them.
+    wrong_selections: dict[int, str] = {}
 
 
 class WarmStart(Struct, frozen=True):

@@ -20,9 +20,11 @@ from exactring.engines.shared_files import load_on_machine
 from exactring.errors import ExactringError, InputError
 from exactring.ingest.distributions.drift import DriftError
 from exactring.ingest.encode.new_rows import EncodedRows, RowOptions
+from exactring.ingest.lineage import hash_sources
 from exactring.ingest.options import Dialect, normalize_name
 from exactring.ingest.sources.chunk import Column
 from exactring.ingest.sources.listing import Inputs, Warn, list_sources
+from exactring.ingest.sources.listing import Source as InputSource
 from exactring.job.spec import Job
 from exactring.object_store import parse_path
 from exactring.saved_state.save_pin import pin_save
@@ -32,7 +34,11 @@ from exactring.scoring.baseline import build_baseline
 from exactring.scoring.metrics import Float64Array
 from exactring.scoring.saved_model import SavedModel, Scorer, quantize_snapshot
 from exactring.scoring.target_outputs import compute_predictions, list_prediction_names
-from exactring.scoring.training_files import are_training_files, is_known_partition
+from exactring.scoring.training_files import (
+    are_training_files,
+    is_known_partition,
+    list_excluded_ends,
+)
 from exactring.storage.ledger.entry import LedgerEntry
 from exactring.system.background import ThreadExecutor
 
@@ -67,6 +73,9 @@ class ModelPackage:
             )
         package = source.read_package()
         self.package_hash, self._training_files = hash_package(package), package.training_files
+        self._excluded_ends = list_excluded_ends(
+            self.encoder.manifest, lambda: source.read_lineage(job)
+        )
         self.preprocessing = self.encoder.profile.preprocessing
         self.targets = self.preprocessing.targets or ()  # empty for one binary label
         self.target_names = [item.name for item in self.targets] or [self.preprocessing.label]
@@ -141,6 +150,7 @@ class ModelPackage:
             for source in list_sources(inputs, lambda _: None)
             if column in map(normalize_name, source.partition_values)
             and not is_known_partition(source, column, self._training_files)
+            and not self._is_excluded_end(source, options)
         ]
         reading = {"dialect": options.dialect, "missing_values": options.missing_values}
         try:
@@ -150,6 +160,20 @@ class ModelPackage:
         except DriftError as error:
             return column in error.problems
         return False
+
+    def _is_excluded_end(self, source: InputSource, options: RowOptions) -> bool:
+        ends = self._excluded_ends
+        if not (ends and (excluded_count := ends.get(hash_sources([source])[0].sha256 or ""))):
+            return False
+        parts = self.load_weights().encoder.encode_rows(
+            [source],
+            with_labels=False,
+            warn=lambda _: None,
+            allow_unknown=None,
+            dialect=options.dialect,
+            missing_values=options.missing_values,
+        )
+        return sum(len(part.batch.labels) for part in parts) <= excluded_count
 
 
 class LoadedModel(ModelPackage):

@@ -1,6 +1,12 @@
 """Whether input files are source files of the model, in which drift is only a warning."""
 
-from exactring.datasets.package import COMPARED_DIALECT_FIELDS, TrainingFiles
+from collections.abc import Callable
+from contextlib import suppress
+
+from exactring.compat.readers.version_rules import LAST_FORMAT_VERSION
+from exactring.datasets.manifest import Manifest, hash_manifest
+from exactring.datasets.package import COMPARED_DIALECT_FIELDS, TrainingFiles, decode_source_lineage
+from exactring.errors import ExactringError
 from exactring.ingest.lineage import hash_sources
 from exactring.ingest.options import Dialect, normalize_name
 from exactring.ingest.sources.listing import Inputs, Source
@@ -25,3 +31,22 @@ def is_known_partition(source: Source, column: str, files: TrainingFiles) -> boo
     if not parts.isdisjoint(files.periods):
         return True
     return bool(files.excluded_hashes) and hash_sources([source])[0].sha256 in files.excluded_hashes
+
+
+def list_excluded_ends(manifest: Manifest, read_lineage: Callable[[], bytes]) -> dict[str, int]:
+    """Return, by the hash of the first or last file, the excluded records at that end of manifest.
+
+    Readers 1 to 3 stored no file's row count, so only there can a file be shown to be excluded.
+    """
+    ranges, lineage = manifest.excluded_ranges, None
+    if manifest.format_version <= LAST_FORMAT_VERSION and ranges:
+        with suppress(ExactringError, OSError):  # such a file is then refused like any other
+            lineage = decode_source_lineage(read_lineage())
+    if not (lineage and lineage.sources and lineage.dataset_hash == hash_manifest(manifest)):
+        return {}
+    hashes = [item.sha256 for item in lineage.sources]
+    counts = (
+        (hashes[0], ranges[0][1] * (ranges[0][0] == 0)),
+        (hashes[-1], (ranges[-1][1] - ranges[-1][0]) * (ranges[-1][1] == manifest.record_count)),
+    )
+    return {name: count for name, count in counts if name and count and hashes.count(name) == 1}

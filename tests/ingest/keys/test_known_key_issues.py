@@ -1,4 +1,4 @@
-"""Open bugs of long exclusion lists and of time zones. Each test asserts the correct behaviour."""
+"""Long exclusion lists, and the dependence on the time zone database."""
 
 import tracemalloc
 
@@ -13,7 +13,6 @@ from tests.support.ingest.weekly_keys import prepare_week
 DAYS = [f"2020-03-{day}" for day in range(10, 20)]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each value is a Python string")
 def test_exclusion_file_takes_at_most_three_times_its_size_in_memory(tmp_path):
     path = tmp_path / "erasures.txt"
     path.write_text("".join(f"L{number:09}\n" for number in range(100_000)))
@@ -48,3 +47,11 @@ def test_local_midnights_are_days_with_any_time_zone_database(
         pc, "local_timestamp", lambda x: convert_to_local_time(x.cast(installed_type))
     )
     assert prepare_week(preparer, [midnights]) == [5]
+
+
+def test_midnight_of_another_database_has_the_bytes_of_a_time_of_day():
+    """A file has the instant in UTC and the name of the zone, but not the writer's offset."""
+    midnights = pa.array(DAYS).cast(pa.timestamp("ms"))
+    times = pc.add(midnights, pa.scalar(30 * 60_000, pa.duration("ms")))
+    of_other_database = pc.assume_timezone(midnights, "+00:30").cast(pa.int64())
+    assert pc.assume_timezone(times, "Europe/Berlin").cast(pa.int64()).equals(of_other_database)

@@ -64,7 +64,7 @@ class FrozenInputEncoder(InputEncoder):
         self, features: Features, chunk: Chunk, rules: ValueRules, request: ReadRequest
     ) -> Features:
         names, find_categories = self._parser.categorical_names, self._encoder.find_categories
-        refuse_undecided_categories(chunk, names, rules, find_categories)
+        refuse_undecided_categories(chunk, names, rules, find_categories, is_scoring=True)
         if self._notation.applies_mark_to_keys:
             return features
         return apply_decimal_commas(

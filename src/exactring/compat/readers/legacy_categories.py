@@ -61,21 +61,24 @@ def apply_decimal_commas(
         is_known = find_categories(numbers, columns) != OTHER_CATEGORY
         is_candidate = is_known & (find_categories(keys, columns) == OTHER_CATEGORY)
         is_thousand = match_pattern(texts, f"^{THOUSANDS_OR_INTEGER.pattern}$")
-        is_thousand = is_thousand & is_known & convert_to_mask(pc.not_equal(keys, ""))
+        is_thousand = is_thousand & convert_to_mask(pc.not_equal(keys, ""))
         training_mark = (stored.column_decimal_marks or {}).get(name) or stored.decimal_mark
         is_thousand &= training_mark != ","
+        is_thousand &= is_known | (find_categories(keys, columns) != OTHER_CATEGORY)
         is_converted = np.zeros(len(texts), np.bool_)
         for shape, mask in split_by_shape(texts).items():
             mask = mask & (is_candidate | is_thousand)
             if mask.any() and chunk.notation.find_text_mark(name, shape) == ",":
                 is_converted |= mask
         is_decided = training_mark or dialect.decimal_mark or name in marked_names
-        if not is_decided and (is_converted & ~is_candidate).any():
+        # If 2000 is unknown, the known key 2 may be that of the code 2.000.
+        is_doubtful = is_converted & ~is_candidate & ~(is_known & bool(is_decided))
+        if name not in marked_names and is_doubtful.any():
             request.warn(
                 f"column {name!r} has categories like 2.000, which this model's training read as "
                 f"2; pass --decimal-mark {name}=, to read them as 2000"
             )
-            is_converted &= is_candidate
+            is_converted &= ~is_doubtful
         if is_converted.any():
             features = _replace_keys(
                 features, index, pc.if_else(is_converted, numbers, keys), codes

@@ -13,7 +13,7 @@ from exactring.datasets.manifest import OTHER_CATEGORY, ValueRules
 from exactring.ingest.sources.chunk import Chunk
 from exactring.ingest.values.key_shapes import split_by_shape
 from exactring.ingest.values.notation import FixedNotation, NumberFormat
-from exactring.ingest.values.numbers import refuse_ambiguous_marks
+from exactring.ingest.values.numbers import match_pattern, refuse_ambiguous_marks
 from exactring.ingest.values.text import encode_texts
 from exactring.job.arrays import Int32Array
 
@@ -22,12 +22,17 @@ FindCategories = Callable[[pa.Array, Int32Array], Int32Array]
 
 
 def refuse_undecided_categories(
-    chunk: Chunk, names: Sequence[str], rules: ValueRules, find_categories: FindCategories
+    chunk: Chunk,
+    names: Sequence[str],
+    rules: ValueRules,
+    find_categories: FindCategories,
+    is_scoring: bool = False,
 ) -> None:
     """Check the categorical columns names, after FeatureParser has parsed chunk.
 
     An assumed mark is accepted unless the other mark gives another known category. So a key of
     the vocabulary never gets another embedding row because its batch has no fraction.
+    With is_scoring, 2.000 in a file with semicolons is not the known 2 either.
     """
     if not chunk.notation.applies_mark_to_keys:
         return
@@ -44,7 +49,10 @@ def refuse_undecided_categories(
                 readings[mark] = find_categories(keys.fill_null(""), column_indices)[codes]
             assumed_mark = chunk.notation.find_text_mark(name, shape)
             assumed, other = readings[assumed_mark], readings["," if assumed_mark == "." else "."]
-            is_refused = has_shape & (other != assumed) & (other != OTHER_CATEGORY)
+            is_ambiguous = other != OTHER_CATEGORY
+            if is_scoring and assumed_mark == "." and chunk.separator == ";":
+                is_ambiguous |= match_pattern(column.cells, r"\.\d\d0\s*$")
+            is_refused = has_shape & (other != assumed) & is_ambiguous
             if (
                 is_refused.any()
                 and get_frozen_notation(chunk.notation).find_column_mark(name) != assumed_mark

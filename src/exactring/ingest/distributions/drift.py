@@ -334,6 +334,16 @@ class DriftCheck:
         else:
             bins = np.array(profile.preprocessing.numeric_columns[column].levels) - MISSING_LEVEL
         spike = find_spike(training, counts, bins)
+        if (
+            not spike
+            and column >= self._numeric_count
+            and profile.split_histograms.key_counts is None
+        ):
+            # Formats 2 and 3 counted the keys that `prepare --preprocessing` added only together.
+            assert profile.histograms is not None
+            counts = np.append(counts[:RARE_KEY_BIN], counts[RARE_KEY_BIN:NEW_KEY_BIN].sum())
+            training = profile.histograms.counts[column, : RARE_KEY_BIN + 1]
+            spike = find_spike(training, counts, np.array([RARE_KEY_BIN]))
         if spike is None or column >= self._mapped_count:
             return None
         is_calendar = column < self._numeric_count and profile.is_calendar[column]

@@ -86,7 +86,7 @@ class InputEncoder:
     ) -> None:
         preprocessing = self._preprocessing = manifest.preprocessing
         self._pool, self._schema = pool, schema
-        self.key_columns = manifest.key_columns
+        self.manifest, self.key_columns = manifest, manifest.key_columns
         self._rules = copy_date_rules(schema.date_rules, preprocessing.rules)
         self.profile = TrainingProfile(manifest, read_histograms(directory, manifest))
         # A run's preprocessing has no bitmap. With one, only `Model` recognizes the source files.

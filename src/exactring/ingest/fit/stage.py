@@ -57,6 +57,8 @@ def fit_preprocessing(
         for scan in scanned.scans:
             rounding.add_errors(*scan.result.weight_errors)
         rounding.check_errors(options.weight, read_plan.rules.weight_scale or 1, warn)
+    if account and parent and 2 * scanned.count_included() <= parent.files.manifest.included_count:
+        account = account._replace(unsampled_names=())  # the input is no full snapshot
     vocabulary_plan = VocabularyPlan(
         spellings={name: read_plan.spellings[name] for name in plan.categorical_names},
         options=dataclasses.replace(options, excluded_filters=()),

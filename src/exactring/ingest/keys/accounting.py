@@ -63,6 +63,7 @@ class Account(NamedTuple):
     exclusions: StoredExclusions  # without the hashes of the digest tables
     # The columns of a full snapshot in which a new exclusion selects nothing.
     deleted_names: tuple[str, ...]
+    unsampled_names: tuple[str, ...]  # the same, if no column has a sample of its earlier keys
     date_names: tuple[str, ...]  # the same in any input, for the columns that have non-ISO dates
     missed_digests: dict[str, Rows]  # of GivenExclusions.digest_spellings, by column
     erased_key_counts: dict[str, int]  # by categorical column, because of deleted_names
@@ -99,6 +100,7 @@ def account_exclusions(
     if carried and carried.are_lifts_applied:
         exclusions = replace(carried.exclusions, items=exclusions.items, columns=exclusions.columns)
     is_snapshot = any(item.is_snapshot for item in accounts)
+    has_sample = any(item.is_snapshot is not None for item in accounts)
     return Account(
         key_plan,
         {name: columns[name].type or "text" for name in key_plan.key_names},
@@ -109,6 +111,7 @@ def account_exclusions(
             for x in accounts
             if is_snapshot and x.has_new_misses and x.is_snapshot is not False
         ),
+        tuple(x.column.name for x in accounts if x.has_new_misses and not has_sample),
         tuple(item.column.name for item in accounts if item.has_new_misses and item.has_dates),
         {item.column.name: item.missed_digests for item in accounts},
         {},
@@ -438,18 +441,22 @@ class _ColumnAccount:
                 describe_range(item)
             ):
                 self._warn(f"the exclusion on column {name!r} matches no record")
-        value_indices, rows = self._summary.value_rows.load_rows().view(np.int64).T
-        is_missed = np.ones(value_indices.max(initial=-1) + 1, np.bool_)
-        is_missed[value_indices[np.isin(rows, np.concatenate(matched_rows))]] = False
+        pairs, table = self._summary.value_rows.load_rows(), column.given.load_rows()
+        is_matched, matched = np.zeros(len(table), np.bool_), np.concatenate(matched_rows)
+        is_matched[matched[matched >= 0]] = True
+        is_missed = np.ones(int(pairs[:, 0].max()) + 1 if len(pairs) > 0 else 0, np.bool_)
+        for value_indices, rows in (block.view(np.int64).T for block in split_blocks(pairs)):
+            is_missed[value_indices[is_matched[rows]]] = False
         if not is_missed.any():
             return 0
         given = read_given_exclusions(self._plan, self._options, column.stored)[0]
         self._warn(given.describe_misses(is_missed))
         if self._plan.feature_kinds.get(name) == "text":
             self.missed_digests = given.digest_spellings(is_missed)
-        missed_rows = column.given.load_rows()[rows[is_missed[value_indices]]]
-        is_new = ~find_rows(column.carried.load_rows(), missed_rows)[1]
-        return len(np.unique(value_indices[is_missed[value_indices]][is_new]))
+        is_new = np.zeros_like(is_missed)
+        for value_indices, rows in (block.view(np.int64).T for block in split_blocks(pairs)):
+            is_new[value_indices[~find_rows(column.carried.load_rows(), table[rows])[1]]] = True
+        return int(np.count_nonzero(is_new & is_missed))
 
     def _report_change(self, change: Change) -> None:
         name, index = self.column.name, change.file_index

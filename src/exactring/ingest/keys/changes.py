@@ -40,7 +40,7 @@ _MIN_IDENTIFIER_COUNT = 20  # fewer distinct keys may be categories, among which
 _MAX_CHANCE_SHARE = 0.1  # of a file's rows that have a new shape, where shapes vary
 _MAX_STRAY_SHARE = 0.01  # the same, where they do not
 _MIN_SIGNIFICANT_COUNT = 5  # of keys
-_MAX_SNAPSHOT_LOSS = 0.1  # the share of the earlier keys that a full snapshot may lack
+MAX_SNAPSHOT_LOSS = 0.1  # the share of the earlier keys that a full snapshot may lack
 _MAX_CHANCE = 0.002  # that all keys of a file are round
 _DAY_DIGIT_COUNT = 8
 _FRACTION_PATTERNS = frozenset({"9.9", "-9.9"})
@@ -141,7 +141,7 @@ class KeyComparison:
     def is_full_snapshot(self) -> bool:
         """An increment also repeats most keys of a column like the state, but has fewer rows."""
         has_most_rows = 2 * self._total.counts.get("present", 0) > self._profile.max_row_count
-        return has_most_rows and self.lost_share <= _MAX_SNAPSHOT_LOSS
+        return has_most_rows and self.lost_share <= MAX_SNAPSHOT_LOSS
 
     def has_new_shapes(self) -> bool:
         return bool(self._list_new_shapes(self._total))

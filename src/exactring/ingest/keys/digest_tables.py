@@ -172,6 +172,15 @@ def count_values(table: Rows) -> int:
 
 def merge_rows(table: Rows, added: Rows, removed: Rows = NO_ROWS) -> Iterator[Rows]:
     """Yield in blocks the union of table and added without removed. All three are sorted."""
+    start = 0
+    for index in range(BLOCK_ROW_COUNT, len(added) + BLOCK_ROW_COUNT + 1, BLOCK_ROW_COUNT):
+        bound = find_rows(table, added[index : index + 1], ~FIRST_BIT)[0]
+        stop = int(bound[0]) if len(bound) > 0 else len(table)
+        yield from _merge_block(table[start:stop], added[index - BLOCK_ROW_COUNT : index], removed)
+        start = stop
+
+
+def _merge_block(table: Rows, added: Rows, removed: Rows) -> Iterator[Rows]:
     indices, is_found = find_rows(table, added, ~FIRST_BIT)
     if is_found.any():
         indices, added = indices[~is_found], added[~is_found]

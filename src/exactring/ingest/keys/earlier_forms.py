@@ -68,7 +68,8 @@ def list_amount_items(
 ) -> list[StoredExclusion]:
     """Return the item by which a warm start finds the values of such a reader among texts."""
     is_stored = len(earlier_rows) + len(texts) <= MAX_RELEASED_DIGEST_COUNT
-    rows = digest_amounts(reading, texts).rows if is_stored and reading.kind != "date" else NO_ROWS
+    is_stored &= len(texts) > 0 and reading.kind != "date"
+    rows = digest_amounts(reading, texts).rows if is_stored else NO_ROWS
     digests = sort_rows(earlier_rows, rows).tobytes()
     return [StoredExclusion(column=reading.name, kind="amounts", digests=digests)] * bool(digests)
 

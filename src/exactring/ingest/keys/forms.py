@@ -3,7 +3,7 @@
 import functools
 import itertools
 import re
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
 import msgspec
@@ -127,20 +127,26 @@ def digest_values(
 
     With has_unfolded_form, each key is a form too, by which a vocabulary's line is found.
     """
-    digest_block = functools.partial(_digest_block, reading, texts, has_unfolded_form)
     rows, indices, sample = [NO_ROWS], [np.empty(0, np.int64)], NO_ROWS
-    with OrderedPool(_DIGEST_THREAD_COUNT) as pool:
-        for block in pool.map_items(digest_block, range(0, len(texts), _BLOCK_VALUE_COUNT)):
-            rows.append(block.rows)
-            indices.append(block.value_indices)
-            sample = thin_sample(sample, block.sample)
+    for block in iterate_value_rows(reading, texts, has_unfolded_form):
+        rows.append(block.rows)
+        indices.append(block.value_indices)
+        sample = thin_sample(sample, block.sample)
     return ValueRows(np.concatenate(rows), np.concatenate(indices), sample)
+
+
+def iterate_value_rows(
+    reading: ValueReading, texts: Sequence[str], has_unfolded_form: bool
+) -> Iterator[ValueRows]:
+    """Yield the result of digest_values in blocks, whose samples are not thinned."""
+    digest_block = functools.partial(_digest_block, reading, texts, has_unfolded_form)
+    with OrderedPool(_DIGEST_THREAD_COUNT) as pool:
+        yield from pool.map_items(digest_block, range(0, len(texts), _BLOCK_VALUE_COUNT))
 
 
 def _digest_block(
     reading: ValueReading, texts: Sequence[str], has_unfolded_form: bool, start: int
 ) -> ValueRows:
-    """The sample of the result is not thinned."""
     block = texts[start : start + _BLOCK_VALUE_COUNT]
     periods = read_periods(reading, block)
     times = format_time_forms(build_text_array(itertools.chain(*periods.values())))

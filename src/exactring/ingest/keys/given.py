@@ -1,7 +1,7 @@
 """The exclusions that options or a job give for one column, read like its cells."""
 
 import itertools
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -13,6 +13,7 @@ from exactring.ingest.keys.key_folding import list_number_spellings
 from exactring.ingest.keys.ranges import describe_range, get_range_kind, read_filter
 from exactring.ingest.keys.shapes import thin_sample
 from exactring.ingest.options import ColumnFilter
+from exactring.ingest.packed_texts import PackedTexts
 from exactring.ingest.sources.chunk import Mask
 from exactring.ingest.values.numbers import match_pattern
 from exactring.ingest.values.text import build_text_array, parse_texts
@@ -23,22 +24,24 @@ _MAX_MISS_COUNT = 20
 
 class GivenExclusions(NamedTuple):
     reading: ValueReading
-    values: list[str]
+    values: PackedTexts
     ranges: list[StoredExclusion]
     excludes_missing: bool
 
     def digest_values(self, is_categorical: bool) -> ValueRows:
-        """The sample also has the ends of the ranges, which are excluded keys too."""
         result = digest_values(self.reading, self.values, is_categorical)
+        return result._replace(sample=thin_sample(result.sample, self.sample_range_ends()))
+
+    def sample_range_ends(self) -> Rows:
+        """They are excluded keys too."""
         ranges = (item for item in self.ranges if get_range_kind(item) != "date")
         ends = [end for item in ranges for end in (item.minimum, item.maximum) if end]
-        ends_sample = digest_values(self.reading, [end for end in ends if "." not in end]).sample
-        return result._replace(sample=thin_sample(result.sample, ends_sample))
+        return digest_values(self.reading, [end for end in ends if "." not in end]).sample
 
     def has_dates(self) -> bool:
         """Return whether a value is a date in a column of other texts too."""
-        return self.reading.kind != "date" and bool(
-            match_pattern(build_text_array(self.values), ISO_DATE).any()
+        return self.reading.kind != "date" and any(
+            match_pattern(build_text_array(x), ISO_DATE).any() for x in self.values.iterate_blocks()
         )
 
     def find_other_meaning(self, other: "GivenExclusions") -> str | None:
@@ -48,8 +51,8 @@ class GivenExclusions(NamedTuple):
             own, others = (digest_values(item.reading, texts).rows for item in (self, other))
             return not np.array_equal(own, others)
 
-        texts = [text for text in self.values if not text.isalnum()]
-        if not has_difference(texts):
+        blocks = ([x for x in block if not x.isalnum()] for block in self.values.iterate_blocks())
+        if (texts := next(filter(has_difference, blocks), None)) is None:
             texts = [describe_range(item) for item in self.ranges if item not in other.ranges][:1]
         while (middle := len(texts) // 2) > 0:
             texts = texts[:middle] if has_difference(texts[:middle]) else texts[middle:]
@@ -63,23 +66,26 @@ class GivenExclusions(NamedTuple):
 
     def describe_misses(self, is_missed: Mask) -> str:
         """is_missed has one item for each of values."""
-        misses = np.flatnonzero(is_missed)
-        listed = [self.values[index] for index in misses[: _MAX_MISS_COUNT + 1]]
+        listed = itertools.islice(itertools.compress(self.values, is_missed), _MAX_MISS_COUNT + 1)
+        count = np.count_nonzero(is_missed)
         return (
-            f"the exclusion on column {self.reading.name!r} matches no record for {len(misses)} of "
+            f"the exclusion on column {self.reading.name!r} matches no record for {count} of "
             f"its {len(self.values)} values: {format_examples(listed, _MAX_MISS_COUNT)}"
         )
 
 
 def read_filters(reading: ValueReading, filters: Iterable[ColumnFilter]) -> GivenExclusions:
-    texts, ranges = [], []
+    parts, ranges = list[Sequence[str]](), []
     for column_filter in filters:
-        if isinstance(item := read_filter(reading, column_filter), list):
-            texts += item
+        if column_filter.values is not None:
+            parts.append(column_filter.values)
+        elif isinstance(item := read_filter(reading, column_filter), list):
+            parts.append(item)
         else:
             ranges.append(item)
-    values = list(filter(None, texts))
-    return GivenExclusions(reading, values, [*dict.fromkeys(ranges)], len(values) < len(texts))
+    values = PackedTexts.from_texts(filter(None, map(str.strip, itertools.chain(*parts))))
+    excludes_missing = len(values) < sum(map(len, parts))
+    return GivenExclusions(reading, values, [*dict.fromkeys(ranges)], excludes_missing)
 
 
 def format_examples(keys: Iterable[str], max_count: int = MAX_EXAMPLE_COUNT) -> str:

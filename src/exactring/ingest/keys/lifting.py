@@ -28,6 +28,7 @@ from exactring.ingest.keys.key_folding import list_folded_forms
 from exactring.ingest.keys.ranges import digest_order_mark, match_range, read_filter
 from exactring.ingest.keys.shapes import thin_sample
 from exactring.ingest.options import ColumnFilter
+from exactring.ingest.packed_texts import PackedTexts
 
 
 def collect_rows(items: Sequence[StoredExclusion], name: str, kind: ExclusionKind) -> Rows:
@@ -84,7 +85,11 @@ class CarriedColumn:
             elif item in self.ranges:
                 self.ranges.remove(item)
                 self.distinct = self.distinct[~find_rows(digest_order_mark(item), self.distinct)[1]]
-                ends = GivenExclusions(reading, [], [item], False).digest_values(False).sample
+                ends = (
+                    GivenExclusions(reading, PackedTexts(), [item], False)
+                    .digest_values(False)
+                    .sample
+                )
                 self.sample = self.sample[~find_rows(ends, self.sample)[1]]
                 self.lifted_items.append(item)
                 return True

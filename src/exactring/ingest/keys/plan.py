@@ -23,6 +23,7 @@ from exactring.ingest.keys.digest_tables import (
     merge_rows,
     open_table,
     sort_rows,
+    split_blocks,
     store_table,
 )
 from exactring.ingest.keys.earlier_forms import list_amount_items
@@ -32,6 +33,7 @@ from exactring.ingest.keys.given import GivenExclusions, read_filters
 from exactring.ingest.keys.lifting import CarriedColumn, collect_rows
 from exactring.ingest.keys.matching import VALUES, ColumnPlan, digest_variants
 from exactring.ingest.keys.ranges import describe_range, get_range_kind
+from exactring.ingest.keys.value_tables import store_value_tables
 from exactring.ingest.options import PrepareOptions, normalize_name
 from exactring.ingest.plan.kinds import assign_kinds
 from exactring.ingest.plan.read_plan import KeyReading, ReadPlan
@@ -293,7 +295,7 @@ def _plan_column(
             _refuse_inverted_ranges(options, kept.ranges)
         given, *others = read_given_exclusions(plan, options, stored)
         is_categorical = plan.feature_kinds.get(name) == "text"
-        rows, value_indices, sample = given.digest_values(is_categorical)
+        given_table, value_rows, sample = store_value_tables(given, is_categorical, directory)
         for text in filter(None, map(given.find_other_meaning, others)):
             raise InputError(
                 f"column {name!r} has another notation in one file than in another, so the "
@@ -321,12 +323,11 @@ def _plan_column(
         value_sample=kept.sample.tobytes(),
     )
     is_amount = _is_amount(plan, name) and len(kept.distinct) == 0
-    given_rows = sort_rows(rows)
     column_plan = ColumnPlan(
         stored=stored,
         kind=kind,
         carried=table,
-        given=store_table(directory, [given_rows]),
+        given=given_table,
         carried_ranges=tuple(kept.ranges),
         given_ranges=tuple(given.ranges),
         undecided_ranges=(
@@ -357,7 +358,9 @@ def _plan_column(
             distinct=earlier_distinct,
         )
         column_plan = replace(column_plan, unlifted=unlifted)
-    pairs = np.column_stack([value_indices, find_rows(given_rows, rows)[0]]).view(np.uint64)
+    new_rows = (
+        x[~contains_rows(table.load_rows(), x)] for x in split_blocks(given_table.load_rows())
+    )
     lifted = StoredExclusion(column=name, kind="rows", digests=kept.lifted_rows.tobytes())
     may_restate = plan.reads_all_key_cells and options.preprocessing and name in plan.roles.keys
     restated = given.values if may_restate else ()
@@ -365,11 +368,11 @@ def _plan_column(
         amount_items=tuple(list_amount_items(given.reading, restated, kept.amounts)),
         readings=(*readings,),
         carried_value_count=count_values(table.load_rows()),
-        new_value_count=count_values(given_rows[~contains_rows(table.load_rows(), given_rows)]),
+        new_value_count=sum(map(count_values, new_rows)),
         carries_missing=kept.excludes_missing,
         has_job_ranges=has_job_ranges,
         padded_lifts=tuple(kept.padded_texts),
-        value_rows=store_table(directory, [pairs]),
+        value_rows=value_rows,
         job_rows=store_table(directory, [job_rows[~contains_rows(kept.lifted_rows, job_rows)]]),
         lifted_items=(*kept.lifted_items, *[lifted] * bool(lifted.digests)),
     )

@@ -30,7 +30,7 @@ from exactring.ingest.plan.read_plan import (
 )
 from exactring.ingest.plan.split_reader import list_loaders, locate_chunks
 from exactring.ingest.sources.chunk import Chunk, convert_to_mask
-from exactring.ingest.sources.listing import Source
+from exactring.ingest.sources.listing import Source, Warn
 from exactring.ingest.sources.request import ReadRequest
 from exactring.ingest.sources.source_reader import add_partition_columns, get_reader
 from exactring.ingest.values.key_shapes import (
@@ -89,11 +89,27 @@ def read_input(plan: ReadPlan, request: ReadRequest, pool: OrderedPool) -> Itera
             if next(ahead, None) is None:
                 break
         notation = PlannedNotation(plan, decider.decide_notation(source_index))
+        report_unmarked_categories(notation, evidence, request.warn)
         currencies.update(notation.currencies | currencies)
         notation.currencies = currencies  # a column has one currency in all sources
         yield replace_fields(chunk, notation=notation)
     for index in sorted(empty_indices):
         request.warn(f"{sources[index].name} has no rows")
+
+
+def report_unmarked_categories(
+    notation: PlannedNotation, evidence: NotationEvidence, warn: Warn
+) -> None:
+    """The vocabulary of reader versions 1 to 3 does not say which cells its keys were."""
+    if notation.applies_mark_to_keys or notation.decisions.decimal_mark != ",":
+        return
+    for name, shape in sorted(evidence.text_shapes):
+        if shape in ("1.234", ZERO_FRACTION_SHAPE) and notation.get_feature_kind(name) == "text":
+            warn(
+                f"column {name!r} has categories like 2.000 or 2,0 beside decimal commas, but its "
+                "vocabulary began with reader version 3 or lower, so 2.000 is the key 2, and 2,0 "
+                "is another; export them as plain integers, or make a cold start"
+            )
 
 
 def refuse_ambiguous_categories(

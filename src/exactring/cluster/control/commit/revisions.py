@@ -47,6 +47,9 @@ def choose_revision(context: Context, stored: History | None, blobs: BlobsLoaded
     run = context.run
     if run.replay_id is None:
         _check_ledger(run.job, run.expected_ledger, "the bundle or backup")
+    for step, message in run.paths.wrong_selections.items():
+        if stored is None or _hash_exclusions(stored.job, step) != _hash_exclusions(run.job, step):
+            raise InputError(message)
     if stored is None:
         return None
     _check_ledger(stored.job, stored.entries, "the run")
