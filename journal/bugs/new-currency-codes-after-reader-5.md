@@ -8,6 +8,7 @@ Putting the rows into the digest table was rejected, since `EUR-1007` would then
 
 **A deletion upstream was refused.** Found by the independent test of input. The earlier profile described numbers, so it was dropped, and any loss of an exclusion was refused.
 That week now also reads its keys as the earlier reader did, and compares those with the earlier profile.
+The same test found that `--allow-unmatched` in that week stored no profile, so later changed keys passed. It now keeps the earlier one.
 
 **Tests.** `test_warm_start_accepts_a_restated_code_of_an_earlier_reader`, `test_warm_start_needs_each_currency_of_an_amount_of_reader_5` and `test_codes_are_compared_with_the_amounts_of_an_earlier_reader` in `tests/ingest/keys/test_equal_selection.py`.
 

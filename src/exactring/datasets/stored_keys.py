@@ -61,6 +61,7 @@ class StoredKeyColumn(Spec, frozen=True, kw_only=True, omit_defaults=True):
     # but that of CAD-12300. Reader versions up to 5 stored None, and dropped each currency.
     currency: str | None = None
     has_amount_digests: bool = False  # reader version 4 or 5 stored a key like USD 1001 as 1001
+    has_amount_profile: bool = False  # profile still describes such keys as those numbers
     has_offsets: bool = False  # whether a key's day is another one in UTC than in its time zone
     has_large_float32: bool = False  # whether a key is another integer than its float32 cell
     table_hash: Annotated[str, msgspec.Meta(pattern=r"\A[0-9a-f]{64}\Z")] | None = None

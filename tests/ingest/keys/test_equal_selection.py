@@ -444,3 +444,22 @@ def test_codes_are_compared_with_the_amounts_of_an_earlier_reader(preparer, vers
     for files in [keys[:5] + keys[6:]], [later_keys], [later_keys[400:]]:
         assert prepare_week(preparer, files, preprocessing=parent) == []
         assert prepare_week(preparer, [keys]) == [5]
+
+
+def test_lifted_month_keeps_most_of_its_days_that_were_excluded_separately(preparer):
+    days = [f"2020-02-{day:02}" for day in range(1, 30)]
+    prepare_week(preparer, [[*days, "2020-03-01"]], *days[:28])
+    assert len(prepare_week(preparer, [[*days, "2020-03-01"]], "2020-02")) == 29
+    lifts = ["id=2020-02"]
+    assert prepare_week(preparer, [[*days, "2020-03-01"]], lifted_exclusions=lifts) == [*range(28)]
+
+
+def test_allow_unmatched_keeps_the_profile_of_the_amounts_of_reader_5(preparer):
+    keys, changed = ([*map(pattern.format, NUMBERS)] for pattern in ("CAD-{}", "CAD-42{}"))
+    prepare_week(preparer, [keys], keys[5], dialect=Dialect(reader_version=5))
+    for _ in range(2):
+        assert prepare_week(preparer, [changed], allow_unmatched=["id"]) == []
+        with pytest.raises(InputError, match="--allow-unmatched id"):
+            prepare_week(preparer, [changed])
+    assert prepare_week(preparer, [keys]) == [5]
+    assert prepare_week(preparer, [keys[200:]]) == []

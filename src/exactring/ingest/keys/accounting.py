@@ -253,8 +253,10 @@ class _ColumnAccount:
             new_profile = extend_profile(earlier, total, comparison.lost_share <= 0.5)
             if self._plan.reads_all_key_cells and not has_few_affixes(new_profile):
                 self._companions = thin_companions(self._companions, decode_rows(total.companions))
+        as_amounts = None if new_profile else column.as_amounts
         return replace(
             stored,
+            has_amount_profile=as_amounts is not None,
             kind=column.kind
             if total.counts.get("present") or column.compares_keys
             else stored.kind,
@@ -267,7 +269,7 @@ class _ColumnAccount:
                 decode_rows(stored.value_sample + column.given_sample + total.selected_sample)
             ).tobytes(),
             selected_counts=dict(sorted(counts.items())),
-            profile=new_profile,
+            profile=as_amounts.stored.profile if as_amounts else new_profile,
         )
 
     def _subtract_lifted_records(self, lifted_rows: Rows) -> dict[str, int]:

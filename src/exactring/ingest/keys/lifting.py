@@ -133,10 +133,12 @@ class CarriedColumn:
     def _list_date_rows(self, rows: Rows) -> Rows:
         """rows are those of a day or a period. A day that was excluded separately stays."""
         days = sort_rows(build_rows(rows, rows, False))
-        if len(rows) == 1 or not self._contains_rows(rows).any():  # a part of a longer period
-            rows = sort_rows(*map(self._list_form_rows, rows))
-            rows = rows[~contains_rows(days, rows)]
         # Reader version 5 stored a period as its single days, of which some may be lifted.
+        if len(rows) > 1 and len(kept := rows[self._contains_rows(rows)]) > 0:
+            is_restated = self._contains_rows(build_rows(kept, kept, False)).all()
+            return sort_rows(rows, days) if is_restated else rows
+        rows = sort_rows(*map(self._list_form_rows, rows))  # a part of a longer period
+        rows = rows[~contains_rows(days, rows)]
         return sort_rows(rows, days) if 2 * self._contains_rows(days).sum() > len(days) else rows
 
     def _list_form_rows(self, digest: Rows) -> Rows:

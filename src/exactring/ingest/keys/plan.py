@@ -283,7 +283,8 @@ def _plan_column(
         stored = replace(stored, kind=kind, type=None, has_amount_digests=has_values)
         kept.stored, kept.has_integers = stored, False
     amount_profile = None
-    if (had_amounts or stored.is_converted) and _has_amount_profile(plan, stored):
+    is_converting = had_amounts or stored.is_converted
+    if stored.has_amount_profile or (is_converting and _has_amount_profile(plan, stored)):
         amount_profile, stored = stored.profile, replace(stored, profile=None)
     try:
         for text in options.lifted_exclusions:
