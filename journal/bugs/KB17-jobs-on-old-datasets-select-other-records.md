@@ -4,11 +4,11 @@
 
 **Cause.** The frozen comparison must repeat the runs of those releases, and nothing told such a run from a new one.
 
-**Fix.** Loading a job compares the frozen selection with the exact one, if the column has only numbers and a value or end is no short plain number. If they differ, or the key file has rounded the key, the leader refuses the job,
+**Fix.** Loading a job compares the frozen selection of the numeric keys with the exact one, if a value or end is no short plain number. If they differ, or the key file has rounded the key, the leader refuses the job,
 unless the stored run already has those exclusions. It decides after it has read the run from the machines, so a run also resumes without its coordinator's directory. A bundle or backup has the indices, and is not affected.
 
 Selecting exactly for new runs was rejected. The key file has lost the digits of rounded keys, and the stored form of the exclusion, which `rebuild` and later weeks read, would disagree with the selection.
 
 **Test.** `tests/compat/exclusions/test_inexact_jobs.py`.
 
-**Cost.** One more pass over the key file for such an exclusion. Such a job file no longer begins a new run; `plan` and `samples` warn.
+**Cost.** Two more passes over the key file for such an exclusion. Such a job file no longer begins a new run; `plan` and `samples` warn.

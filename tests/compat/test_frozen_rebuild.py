@@ -6,6 +6,7 @@ import pytest
 from exactring import api
 from exactring.audit.rebuild import rebuild_dataset
 from exactring.audit.verify import verify_bundle
+from exactring.compat.readers.exclusions import exact_selection
 from exactring.datasets.stored_exclusions import read_dataset_exclusions
 from exactring.datasets.stored_notation import read_notation
 from exactring.errors import MismatchError
@@ -106,8 +107,10 @@ def test_days_beside_local_midnights_rebuild(tmp_path, is_carried):
     ],
 )
 def test_a_job_value_is_checked_as_the_job_compared_it(
-    tmp_path, reader_version, key_format, selection, missed_indices
+    tmp_path, monkeypatch, reader_version, key_format, selection, missed_indices
 ):
+    # An earlier release began such a run.
+    monkeypatch.setattr(exact_selection, "describe_wrong_selection", lambda *_: None)
     rows = build_rows(0)
     keys = [key_format.format(index) for index in range(len(rows))]
     source = write_rows(tmp_path / "loans.csv", rows.set_column(0, "id", pa.array(keys)))

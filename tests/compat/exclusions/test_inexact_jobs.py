@@ -28,6 +28,7 @@ def write_job(preparer, cells, selection):
         ([*LONG_KEYS, "7"], f'values = ["{LONG_KEYS[0]}"]'),
         (AMOUNTS, "minimum = 20000\nmaximum = inf"),
         (AMOUNTS, 'values = ["900", "+100"]'),
+        ([*AMOUNTS, "007", "TEST"], "minimum = 20000\nmaximum = inf"),
     ],
 )
 def test_new_run_refuses_a_wrong_selection(preparer, tmp_path, cells, selection):

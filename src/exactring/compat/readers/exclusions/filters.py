@@ -140,16 +140,6 @@ def classify_values(values: Sequence[str]) -> ColumnKind:
     return "number" if is_numeric else "text"
 
 
-def is_compared_inexactly(column_filter: ColumnFilter) -> bool:
-    """Return whether RowMatcher rounds a long key, or compares an amount or date as text."""
-    if column_filter.values is not None:
-        values = [text.strip() for text in column_filter.values]
-        return classify_values(values) == "number" and any(abs(float(v)) >= 2**53 for v in values)
-    ends = [end.strip() for end in (column_filter.minimum, column_filter.maximum) if end]
-    is_text = not (all(map(is_date_bound, ends)) or all(map(_NUMBER.fullmatch, ends)))
-    return is_text and any(re.match(r"\W*\d", end) for end in ends)
-
-
 def parse_date_values(values: Sequence[str]) -> tuple[FloatArray, Mask]:
     """Return the seconds of ISO dates, and which of them stand for a whole day."""
     is_day = np.array([":" not in text for text in values])

@@ -23,7 +23,6 @@ from exactring.compat.readers.exclusions.carried_exclusions import (
 )
 from exactring.compat.readers.exclusions.cell_readings import list_key_readings
 from exactring.compat.readers.exclusions.day_readings import list_day_readings
-from exactring.compat.readers.exclusions.filters import is_compared_inexactly
 from exactring.compat.readers.exclusions.job_values import (
     JobValueCheck,
     check_date_values,
@@ -211,11 +210,6 @@ def find_matching_records(
         check_date_values(directory, column_filter, manifest.preprocessing.rules)
     if is_exact := isinstance(notation, FixedNotation):
         rules = msgspec.structs.replace(rules, percent=manifest.preprocessing.rules.percent)
-    elif is_compared_inexactly(column_filter):
-        _logger.warning(
-            f"{directory} is of an earlier release, so the exclusion on column {name!r} is still "
-            "compared as floats or as text; run `prepare` again for the exact comparison"
-        )
     value_check = JobValueCheck(directory, column_filter, notation) if is_exact else None
     search = VariantSearch(FoldedIndex(reporter.text_keys, is_exact))
     ranges = matcher.list_items() if is_exact and column_filter.values is None else []
