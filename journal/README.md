@@ -60,6 +60,7 @@ The [manual](../README.md#manual) describes the present. [`bugs/`](bugs/) has th
 - [voters](voters.md): 15 voters, and a leader whose work is linear.
 - [choosing-the-head](choosing-the-head.md): Without a stored record, wait for every voter; two cases that no rule decides.
 - [skipped-voters](skipped-voters.md): When a leader may do without a voter's disk.
+- [other-stores](other-stores.md): What leaders with different stores owe each other, and the pairs of histories that remain.
 - [cluster-record](cluster-record.md): The current commit record lists and adopts the inactive runs.
 - [saving](saving.md): The workers choose the saved step, inside a step.
 - [machine-record](machine-record.md): One mirrored record instead of a data directory's loose files.

@@ -52,7 +52,7 @@ class BundleExporter:
         self._has_started = False
 
     async def wait_for_earlier_bundle(
-        self, output: BundleOutput, get_driver: Callable[[], LeaderDriver | None] = lambda: None
+        self, output: BundleOutput, get_driver: Callable[[], LeaderDriver | None]
     ) -> NoReturn:
         """Raise if an outage at the start hid a bundle, or a reason to refuse --output.
 
