@@ -8,6 +8,8 @@ In the second history of a pair, the erased borrower has a record under a key th
 `tests/ingest/keys/test_equal_weeks.py` checks for each pair that the bytes are equal, which result `prepare` gives, and, as an expected failure, the other history.
 
 The argument needs a key that the first week lacked, and that is no variant of one. It therefore does not excuse the refusal of an unchanged file, or of earlier keys in another spelling.
+One such refusal remains: an earlier key with an excluded key's number, among over 64 branches, if the parent is of 20c8de82, or if the excluded key is new and has no record. The parent has only a sample of its keys,
+so first weeks with and without that key give the same profile, and in the second case the key is the excluded loan under another branch.
 
 | Ordinary week | Changed week with its bytes | Result |
 |---|---|---|

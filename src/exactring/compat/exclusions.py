@@ -52,6 +52,7 @@ from exactring.ingest.keys.matching import ColumnPlan
 from exactring.ingest.keys.plan import CarriedExclusions
 from exactring.ingest.keys.profiling import profile_keys
 from exactring.ingest.keys.ranges import (
+    describe_range,
     digest_order_mark,
     get_range_kind,
     list_order_marks,
@@ -96,7 +97,10 @@ def read_carried_exclusions(options: PrepareOptions, work_directory: Path) -> Ca
         is_stored = find_rows(table, decode_rows(variants.digest_differences().digests))[1]
         is_plain = is_stored[0] and not is_stored[1:].any()
         (decided if is_plain else undecided).append(_convert_range(variants.item))
-    items += tuple(list_order_marks(decided, ()))
+    # Reader 4 padded no number after a point, so it never saw that A.B12 is before A.B110.
+    items += tuple(
+        list_order_marks((x for x in decided if "." not in describe_range(x).replace("..", "")), ())
+    )
     converted = replace(stored, items=items, columns=columns or UNSET)
     return CarriedExclusions(converted, work_directory, True, tuple(undecided))
 
@@ -206,12 +210,16 @@ def _convert_column(
     # Each has the first word of a folded form's digest, and that of a further value's.
     shared = collect_rows(items, name, "shared")
     indices, is_found = find_rows(folded, shared, np.uint64(0))
+    reading = (notation.exclusion_readings or {}).get(name)
+    is_first = ~_match_added_spellings(name, values, texts)
+    # Outside a column of dates, reader 4 stored one ISO date both as a text and as a date.
+    if reading and reading.kind == "text" and len(values) <= 2 * len(texts):
+        is_first[len(texts) :] = False
     rows = sort_rows(
-        build_rows(values, values, ~_match_added_spellings(name, values, texts)),
+        build_rows(values, values, is_first),
         build_rows(folded, np.zeros_like(folded), False),
         build_rows(folded[indices[is_found]], shared[is_found, ::-1], False),
     )
-    reading = (notation.exclusion_readings or {}).get(name)
     key_kinds = (item.kind or None for item in manifest.key_columns if item.name == name)
     kind = reading.kind if reading else next(key_kinds, None)
     if len(texts) > 0 and (kind is None or any(item.kind == "released" for item in items)):
