@@ -6,6 +6,6 @@
 
 **The weeks.** The frozen readers took `2019-W38` for a date that is not in ISO form. Such a range now covers the days of its weeks: `test_job_on_a_dataset_of_format_1_excludes_a_range_of_weeks`.
 
-**Not fixed.** Format 1 stored no negative labels, so its model cannot tell a negative `3` from a respelled positive `03`. Readers 1 to 3 stored no hash of an excluded partition's cells.
+The rest of KB50 is in [KB50](KB50-labels-and-partitions-of-old-models.md).
 
 **Cost.** None.

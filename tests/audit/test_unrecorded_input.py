@@ -341,3 +341,12 @@ def test_another_partition_value_with_the_same_level_is_a_mismatch(tmp_path):
     (tmp_path / "in/rate=5").rename(tmp_path / "in/rate=6")
     with pytest.raises(MismatchError, match=r"columns \['rate'\]"):
         rebuild_dataset(bundle, tmp_path / "in", tmp_path / "rebuilt")
+
+
+def test_a_data_file_of_the_recorded_snapshot_with_another_size_is_a_mismatch(
+    delta_bundle, tmp_path
+):
+    for path in (tmp_path / "table").glob("*.parquet"):
+        pq.write_table(pq.read_table(path)[1:], path)
+    with pytest.raises(MismatchError, match="a source file is altered"):
+        rebuild_dataset(delta_bundle, tmp_path / "table", tmp_path / "rebuilt")

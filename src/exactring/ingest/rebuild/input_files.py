@@ -5,10 +5,10 @@ from collections.abc import Sequence
 from pathlib import Path
 
 from exactring.datasets.stored_lineage import TableSnapshot
-from exactring.errors import InputError
+from exactring.errors import InputError, MismatchError
 from exactring.ingest.sources import listing
 from exactring.ingest.sources.snapshots import delta_log
-from exactring.ingest.sources.snapshots.tables import has_format
+from exactring.ingest.sources.snapshots.tables import FileSizeError, has_format
 from exactring.ingest.sources.snapshots.values import SnapshotChoice
 from exactring.ingest.sources.source import Source
 from exactring.object_store import parse_path
@@ -48,7 +48,12 @@ def list_input_files(
     by_index, files = dict(zip(tables, choices, strict=True)), dict[str, Source]()
     for index, path in enumerate(paths):
         if index in tables:
-            sources = listing.list_table_files(tables[index], path, by_index[index])
+            try:
+                sources = listing.list_table_files(tables[index], path, by_index[index])
+            except FileSizeError as error:
+                if snapshot is not None:  # the dataset may not need that file
+                    raise
+                raise MismatchError(f"a source file is altered: {error}") from error
         else:
             sources = [item for item in listing.list_all_files(path) if item.name not in files]
         files |= {item.name: item for item in sources}

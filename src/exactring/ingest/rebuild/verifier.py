@@ -10,7 +10,7 @@ from msgspec import UNSET
 from msgspec.structs import replace
 
 from exactring.datasets.manifest import KeyType, Manifest, hash_manifest
-from exactring.datasets.stored_exclusions import list_dataset_items, merge_exclusions
+from exactring.datasets.stored_exclusions import list_dataset_items
 from exactring.datasets.stored_lineage import LINEAGE_NAME, DatasetLineage, SourceRecord
 from exactring.errors import MismatchError
 from exactring.ingest.cells.hash_trees import RANGE_ENTRY
@@ -184,9 +184,7 @@ class RebuildVerifier:
             )
         self._sidecar_warnings = compare_sidecars(claims, self._pairing, directory)
         self._package_omissions = compare_training_files(claims)
-        # Only a job has rows among its items, whether or not job_items says so.
-        rows = (item for item in list_dataset_items(claims.exclusions) if item.kind == "rows")
-        job_items = merge_exclusions([*(claims.exclusions.job_items or ()), *rows])
+        job_items = claims.exclusions.job_items or ()
         for column in sorted({item.column for item in job_items}):
             for start, is_match in match_job_items(directory, column, job_items, part_directory):
                 is_match &= ~claims.skipped.build_mask(start, start + len(is_match))

@@ -18,6 +18,10 @@ from exactring.ingest.sources.source import Source, Warn, build_natural_key
 from exactring.object_store import S3Path, is_directory, parse_path
 
 
+class FileSizeError(InputError):
+    """A data file has another size than its table records."""
+
+
 class TableKind(NamedTuple):
     """The module `format` of this package has list_data_files, and the extra `format` its needs."""
 
@@ -86,7 +90,7 @@ def list_snapshot(kind: TableKind, path: Path, choice: SnapshotChoice, warn: War
                 f"{subject} was vacuumed, or copied only in part: {file} does not exist"
             ) from None
         if byte_count not in (None, actual_count):
-            raise InputError(f"{file} has {actual_count} bytes, but {byte_count} in {subject}")
+            raise FileSizeError(f"{file} has {actual_count} bytes, but {byte_count} in {subject}")
         return read_file_version(file)
 
     @functools.cache
