@@ -35,9 +35,13 @@ A and B have the same bytes in both, and the next job's store knows nothing of t
 This proves only that no adoption is safe. d4ffc713 instead moved each vote to another disk, which keeps C a voter. That second protocol was [removed](../cluster-record.md#problem) after it had left votes on released disks and revived deleted runs, and I did not build it again.
 The disks are kept, the status names C, and `retire` ends the wait.
 
-## An idle job would shrink to two machines: two promises require it
+## An idle job would shrink to two machines: fixed for a finished job
 
-Let A of the voters A, B and C get SIGTERM while the job is idle. Nothing yet tells these histories apart:
+**Fix.** The votes of a finished job move to two machines. A new leader then needs only one of those two, so any two of the last three machines still resume it. No step follows the last one, so two such leaders agree.
+
+**Test.** `test_finished_job_shrinks_to_two_machines_and_resumes_with_any_two` in `tests/simulation/test_overlapping_leaves.py`.
+
+**A job that can go on has no fix.** Let A of the voters A, B and C get SIGTERM while the job is stopped, paused or failed. Nothing yet tells these histories apart:
 
 | History | What the manual promises |
 |---|---|

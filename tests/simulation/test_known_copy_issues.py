@@ -39,9 +39,9 @@ def test_loss_of_all_holders_recomputes_one_interval_on_a_small_disk(save_count,
     assert measure_longest_exposure_s(world, 450) <= MAX_EXPOSURE_S
 
 
-@expect_failure("an idle job keeps three voters")
-def test_leave_shrinks_a_finished_job_to_two_machines():
-    world = create_world(3, 40)
+@expect_failure("an idle job that can go on keeps three voters")
+def test_leave_shrinks_a_stopped_job_to_two_machines():
+    world = create_world(3, until_step=40)
     destroy_machines(world, list(world.workers)[3:])
     run_until_step(world, 40)
     run_for(world, 2)

@@ -211,3 +211,25 @@ def test_quarantined_voters_with_full_disks_hand_over_to_new_machines(has_reserv
     terminate_machines(world, names, notice_s=60)
     assert set(list_exit_codes(world, names)) == {0 if has_reserved_space else 6}
     assert set(list_voters(world)) == set(new_names if has_reserved_space else names)
+
+
+@pytest.mark.parametrize("is_store_lost", [False, True])
+@pytest.mark.parametrize("absent_index", range(3))
+def test_finished_job_shrinks_to_two_machines_and_resumes_with_any_two(absent_index, is_store_lost):
+    world = create_world(3, 40)
+    destroy_machines(world, list(world.workers)[3:])
+    run_until_step(world, 40)
+    run_for(world, 2)
+    names = list(world.workers)
+    for name in names:
+        world.supervisors[name].terminate(60)
+        world.clock.run_until(world.clock.now_s + 61, lambda n=name: world.supervisors[n].exit)
+    assert list_exit_codes(world, names) == [0, 6, 6]
+    run_for(world, 61)
+    destroy_machines(world, [names.pop(absent_index)])
+    restart_coordinator(world, is_store_lost=is_store_lost)
+    for name in names:
+        world.start_workers(name)
+    run_for(world, 10)
+    assert read_saved_step(world) == 40
+    assert set(list_voters(world)) == set(names)

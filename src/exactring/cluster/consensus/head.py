@@ -160,6 +160,8 @@ def _check_voters(decision: Decision, newest: CommitRecord, evidence: Evidence) 
     needs_new_run_id = has_lost_voters and evidence.has_origin and decision.source != "deletion"
     if wait_reason == "unreliable_disks" and (is_settled or needs_new_run_id):
         wait_reason, names = None, ()
+    if wait_reason == "quorum" and len(names) == 1 and _has_shrunk_after_end(decision, evidence):
+        wait_reason, names = None, ()
     present = {report.machine.disk_id for report in evidence.reports}
     overdue = frozenset(evidence.overdue_disk_ids if wait_reason else ()) - present
     retired = _list_retired(newest, memberships, evidence, has_stored_record)
@@ -222,6 +224,18 @@ def _check_voters(decision: Decision, newest: CommitRecord, evidence: Evidence) 
         is_final=is_final,
         needs_voter_record=needs_witness,
     )
+
+
+def _has_shrunk_after_end(decision: Decision, evidence: Evidence) -> bool:
+    """Return whether leaves have left a finished job two voters, and two machines have answered.
+
+    No step follows its last one, so it resumes without one voter, as it did with three.
+    """
+    record = decision.newest
+    if record is None or record not in decision.published or record.unconfirmed:
+        return False
+    has_shrunk = len(record.members) == 2 < record.machine_count
+    return has_shrunk and record.step == evidence.last_step and len(evidence.reports) >= 2
 
 
 def _has_quorum(

@@ -211,7 +211,7 @@ class Handover:
 
         An idle run keeps its last voters, or a shutdown would leave only two. Those go if machines
         have joined to replace them, or if a paused or failed run could never admit a replacement
-        (journal/bugs/new-idle-leave-removes-voters.md).
+        (journal/bugs/new-idle-leave-removes-voters.md). A finished run resumes with one of two.
         """
         assert publisher.published is not None
         record, names = publisher.published.record, self._context.leaving_machines
@@ -219,7 +219,7 @@ class Handover:
         is_named = any(member.name in names for member in itertools.chain(*memberships))
         is_replacement = len(staying) + len(names) > record.machine_count
         keeps_voters = {machine.id for machine in staying}.issuperset(record.members)
-        has_enough = len(staying) >= MIN_VOTER_COUNT
+        has_enough = len(staying) >= MIN_VOTER_COUNT or record.step >= self._context.last_step
         is_due = self._is_training or has_enough or is_replacement or keeps_voters
         if not (is_named and (is_due or self._prevents_resumption(record.members))):
             return True
