@@ -42,7 +42,8 @@ def time_steps(job_path: Path, seconds: float) -> Throughput:
     )
     counts = layout.chunk_value_counts[chunks], layout.chunk_compute_byte_counts[chunks]
     slots = np.empty((len(chunks), 0), np.int64), np.zeros((len(chunks), 2), np.int64)
-    batch = ChunkBatch(chunks, actions, *counts, *slots, weights.storage, weights.locations)
+    tables = weights.locations, layout.chunk_table
+    batch = ChunkBatch(chunks, actions, *counts, *slots, weights.storage, *tables)
     no_parts, losses, phase_times_s = np.empty((0, 2), np.int64), [], []
 
     def update_rows(step: int) -> None:

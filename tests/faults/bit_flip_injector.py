@@ -4,9 +4,12 @@ A thread in each worker of FAULTY_MACHINE waits for the file DIRECTORY/request, 
 It flips one bit of one array that the step loop can reach, and names it in DIRECTORY/response.
 The thread runs whenever a kernel releases the GIL, so flips land in every phase of a step.
 The variable BIT_FLIP_MACHINE selects another machine, for a `worker` of a real cluster.
-BIT_FLIP_MIN_BYTES admits smaller arrays, such as index tables that grow with the model.
+With BIT_FLIP_TARGET=small, it flips a low bit in a smaller array or in a Python number instead.
+With BIT_FLIP_MACHINE=coordinator, the values are those that the leader can reach.
 """
 
+import ctypes
+import enum
 import functools
 import os
 import random
@@ -17,62 +20,117 @@ import time
 from collections import defaultdict, deque
 from pathlib import Path
 
+import msgspec
 import numpy as np
 
-FAULTY_MACHINE = os.environ.get("BIT_FLIP_MACHINE", "machine-0")
+MACHINE_VARIABLE, COORDINATOR = "BIT_FLIP_MACHINE", "coordinator"
+FAULTY_MACHINE = os.environ.get(MACHINE_VARIABLE, "machine-0")
 DIRECTORY_VARIABLE = "BIT_FLIP_DIRECTORY"
-MIN_BUFFER_BYTES = int(os.environ.get("BIT_FLIP_MIN_BYTES", 1024))
+TARGET_VARIABLE = "BIT_FLIP_TARGET"
+MIN_BUFFER_BYTES = 1024
+LOW_BIT_COUNT = 4  # a higher bit of an index nearly always crashes the process
+FLOAT_EXPONENT_SHIFT = 52
 POLL_INTERVAL_S = 0.005
 MAX_DELAY_S = 0.02  # longer than a step
 
 
 def list_members(value):
-    """Return (name, getter) for what value contains; the items of a container have no name."""
-    if hasattr(value, "_fields"):
-        names = value._fields
-    elif isinstance(value, dict | list | tuple):
-        keys = list(value) if isinstance(value, dict) else range(len(value))
-        return [(None, lambda parent, key=key: parent[key]) for key in keys]
-    elif type(value).__module__.startswith("exactring") and not isinstance(value, type):
-        names = list(getattr(value, "__dict__", ()))
-    else:
-        return []
+    """Return (name, key) for what value contains; the items of a container have no name."""
     owner = type(value).__name__
-    return [(f"{owner}.{name}", lambda parent, name=name: getattr(parent, name)) for name in names]
+    if isinstance(value, tuple) and hasattr(value, "_fields"):
+        return [(f"{owner}.{name}", index) for index, name in enumerate(value._fields)]
+    if isinstance(value, dict | list | tuple):
+        keys = list(value) if isinstance(value, dict) else range(len(value))
+        return [(None, key) for key in keys]
+    if isinstance(value, functools.partial):
+        return [(None, "args")]
+    if not type(value).__module__.startswith("exactring") or isinstance(value, type | enum.Enum):
+        return []
+    names = [*getattr(value, "__dict__", ()), *getattr(value, "__struct_fields__", ())]
+    return [(f"{owner}.{name}", name) for name in names]
+
+
+def get_member(parent, key):
+    return parent[key] if isinstance(parent, dict | list | tuple) else getattr(parent, key)
+
+
+def set_member(parent, key, value):
+    """Change parent in place, even if it is immutable."""
+    if isinstance(parent, tuple):
+        ctypes.pythonapi.Py_IncRef(ctypes.py_object(value))
+        address = id(parent) + tuple.__basicsize__ + key * tuple.__itemsize__
+        ctypes.c_void_p.from_address(address).value = id(value)
+    elif isinstance(parent, dict | list):
+        parent[key] = value
+    elif isinstance(parent, msgspec.Struct):
+        msgspec.structs.force_setattr(parent, key, value)
+    else:
+        vars(parent)[key] = value
 
 
 def follow_path(root, path):
-    return functools.reduce(lambda parent, getter: getter(parent), path, root)
+    return functools.reduce(get_member, path, root)
 
 
-def find_buffers(root):
-    """Return the paths to writable arrays, by the attribute that holds them."""
+def is_buffer(value):
+    is_array = isinstance(value, np.ndarray) and value.flags.writeable and value.flags.carray
+    return is_array and value.nbytes >= MIN_BUFFER_BYTES
+
+
+def is_small_value(value):
+    if isinstance(value, np.ndarray):
+        return value.flags.writeable and 0 < value.nbytes < MIN_BUFFER_BYTES
+    return type(value) in (int, bool, float)
+
+
+def find_values(root, is_selected):
+    """Return the paths to the selected values, by the attribute that holds them."""
     paths, visited, queue = defaultdict(list), {}, deque([(root, "", ())])
     while queue:
         value, kind, path = queue.popleft()
-        if id(value) in visited:
+        if id(value) in visited and not isinstance(value, int | float):
             continue
         visited[id(value)] = value
-        if isinstance(value, np.ndarray):
-            if value.nbytes >= MIN_BUFFER_BYTES and value.flags.writeable and value.flags.carray:
-                paths[kind].append(path)
-            continue
-        for name, getter in list_members(value):
-            queue.append((getter(value), name or kind, (*path, getter)))
+        if is_selected(value):
+            paths[kind].append(path)
+        for name, key in list_members(value):
+            queue.append((get_member(value, key), name or kind, (*path, key)))
     return paths
 
 
-def flip_buffer_bit(root, generator):
-    """Each kind of buffer is equally likely, and so is each bit in its used part."""
-    paths = find_buffers(root)
-    kind = generator.choice(sorted(paths))
-    path = generator.choice(paths[kind])
-    time.sleep(generator.uniform(0, MAX_DELAY_S))
+def flip_buffer_bit(root, path, generator):
+    """Each bit in the used part of the buffer is equally likely."""
     data = follow_path(root, path).reshape(-1).view(np.uint8)
     # A line of zeros is mostly spare capacity, where a flip would be harmless by construction.
     starts = [generator.randrange(len(data)) for _ in range(16)]
     index = next((start for start in starts if data[start : start + 64].any()), starts[0])
     data[index] ^= 1 << generator.randrange(8)
+
+
+def flip_small_value_bit(root, path, generator):
+    parent, mask = follow_path(root, path[:-1]), 1 << generator.randrange(LOW_BIT_COUNT)
+    value = get_member(parent, path[-1])
+    if isinstance(value, np.ndarray):
+        words = value.view(np.int64 if value.dtype.names else f"i{value.itemsize}")
+        words.flat[generator.randrange(words.size)] ^= 1 if value.dtype == bool else mask
+    elif isinstance(value, float):  # a bit of its exponent, so that a time changes much
+        bits = np.float64(value).view(np.int64) ^ mask << FLOAT_EXPONENT_SHIFT
+        set_member(parent, path[-1], float(bits.view(np.float64)))
+    else:
+        set_member(parent, path[-1], not value if isinstance(value, bool) else value ^ mask)
+
+
+TARGETS = {"buffer": (is_buffer, flip_buffer_bit), "small": (is_small_value, flip_small_value_bit)}
+
+
+def flip_random_bit(root, generator):
+    """Return the kind of the changed value. Each kind is equally likely."""
+    is_selected, flip_bit = TARGETS[os.environ.get(TARGET_VARIABLE, "buffer")]
+    paths = find_values(root, is_selected)
+    kind = generator.choice(sorted(paths))
+    path = generator.choice(paths[kind])
+    time.sleep(generator.uniform(0, MAX_DELAY_S))
+    flip_bit(root, path, generator)
     return kind
 
 
@@ -81,7 +139,7 @@ def serve_requests(directory, loops):
         time.sleep(POLL_INTERVAL_S)
         try:
             generator = random.Random((directory / "request").read_text())
-            kind = flip_buffer_bit(loops[0], generator)
+            kind = flip_random_bit(loops[0], generator)
         except (FileNotFoundError, LookupError, AttributeError, TypeError, ValueError):
             continue  # no request or no generation, or the step has replaced a buffer meanwhile
         # The flip may crash this process at any line, so one rename both consumes and answers.
@@ -91,6 +149,7 @@ def serve_requests(directory, loops):
 
 def install_injector(directory):
     from exactring.cluster.control.health.quarantine_policy import RULES
+    from exactring.cluster.coordinator.driver import LeaderDriver
     from exactring.cluster.worker.step_loop import StepLoop
 
     # The machine must stay for the next flip.
@@ -111,7 +170,15 @@ def install_injector(directory):
         finally:
             loops.clear()
 
-    StepLoop.run_steps = run_steps
+    def dispatch(self, event):
+        loops[:] = [self]
+        start_thread_once()
+        real_dispatch(self, event)
+
+    if FAULTY_MACHINE == COORDINATOR:
+        real_dispatch, LeaderDriver.dispatch = LeaderDriver.dispatch, dispatch
+    else:
+        StepLoop.run_steps = run_steps
 
 
 def run_product(directory):

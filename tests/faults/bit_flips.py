@@ -26,7 +26,13 @@ from pathlib import Path
 
 import numpy as np
 
-from tests.faults.bit_flip_injector import FAULTY_MACHINE
+from tests.faults.bit_flip_injector import (
+    COORDINATOR,
+    FAULTY_MACHINE,
+    MACHINE_VARIABLE,
+    TARGET_VARIABLE,
+    TARGETS,
+)
 from tests.faults.disks import read_event_log
 from tests.faults.processes import PRODUCT, run_command
 from tests.faults.scenario import override_options
@@ -93,18 +99,22 @@ def flip_resident_bit(pid, generator, target="address", bit_count=1):
 
 
 class InjectedRun:
-    def __init__(self, directory, job_path, expected_hashes, options):
+    def __init__(self, directory, job_path, expected_hashes, options, variables):
         shutil.rmtree(directory, ignore_errors=True)
         directory.mkdir()
         self._directory, self._expected_hashes, self._step = directory, expected_hashes, 0
-        self.last_answer = None
+        self.last_answer, self._newest_step, self._advanced_at_s = None, 0, 0.0
         command = [sys.executable, "-m", "tests.faults.bit_flip_injector", directory, "train"]
         command += [job_path, "--run-dir", directory / "run", *TRAIN_OPTIONS]
         command = override_options(command, options)
         self._machine_count = int(command[command.index("--machines") + 1])
         with (directory / "train.log").open("wb") as log:
             self._process = subprocess.Popen(
-                list(map(str, command)), stdout=log, stderr=log, start_new_session=True
+                list(map(str, command)),
+                stdout=log,
+                stderr=log,
+                start_new_session=True,
+                env=os.environ | variables,
             )
 
     def close(self):
@@ -157,6 +167,8 @@ class InjectedRun:
             raise RunEndedError("wrong hash")
         if 0 < step < self._step:
             raise RunEndedError("older step")
+        if step > self._newest_step:
+            self._newest_step, self._advanced_at_s = step, time.monotonic()
         is_complete = status["machine_count"] == self._machine_count
         if step <= self._step or status["state"] != "running" or not is_complete:
             return False
@@ -169,6 +181,8 @@ class InjectedRun:
             if self._process.poll() is not None:
                 self._raise_final_outcome()
             if time.monotonic() > deadline_s:
+                if self._advanced_at_s > deadline_s - PROGRESS_TIMEOUT_S / 2:
+                    raise RunEndedError("continued without a machine")
                 self._log_coordinator_stacks()
                 raise RunEndedError("stalled")
             time.sleep(POLL_INTERVAL_S)
@@ -210,12 +224,13 @@ def inject_flips(
     job_path, generator, results = directory / "job.toml", random.Random(seed), []
     job_path.write_text(workload.format_job_file())
     expected_hashes = compute_expected_hashes(job_path, directory / "clean")
+    variables = {TARGET_VARIABLE: target, MACHINE_VARIABLE: machine or COORDINATOR}
     while len(results) < flip_count:
-        run = InjectedRun(directory / "injected", job_path, expected_hashes, options)
+        run = InjectedRun(directory / "injected", job_path, expected_hashes, options, variables)
         flip_bit = functools.partial(
             run.flip_address_bit, target=target, machine=machine, bit_count=bit_count
         )
-        flip_bit = run.flip_buffer_bit if target == "buffer" else flip_bit
+        flip_bit = run.flip_buffer_bit if target in TARGETS else flip_bit
         first_index, outcome = len(results), None
         try:
             run.wait_for_saves(1)
@@ -243,13 +258,15 @@ def main():
     parser.add_argument("directory", type=Path)
     parser.add_argument("--flips", type=int, default=250)
     parser.add_argument("--seed", type=int, default=0)
-    parser.add_argument("--target", choices=["buffer", *ADDRESS_KINDS], default="buffer")
+    parser.add_argument("--target", choices=[*TARGETS, *ADDRESS_KINDS], default="buffer")
     parser.add_argument("--coordinator", action="store_true", help="instead of a worker")
     parser.add_argument("--bits", type=int, default=1, help="random bits in each flip")
     parser.add_argument("--numerics-version", type=int, choices=WORKLOADS, default=2)
     arguments, options = parser.parse_known_args()
-    if arguments.target == "buffer" and (arguments.coordinator or arguments.bits != 1):
-        parser.error("--coordinator and --bits need a --target other than buffer")
+    if arguments.target == "buffer" and arguments.coordinator:
+        parser.error("--coordinator needs a --target other than buffer")
+    if arguments.target in TARGETS and arguments.bits != 1:
+        parser.error("--bits needs a --target other than buffer and small")
     results = inject_flips(
         arguments.directory,
         arguments.flips,

@@ -77,12 +77,12 @@ class SliceTrainer:
         If is_layered, start_slice leaves the hidden layers to run_layers, so that the upper
         layers' gradients can travel while the lower ones are computed.
         """
-        self._layout, self._pool, self._is_layered = layout, pool, is_layered
-        self.job = job
+        self._pool, self._is_layered = pool, is_layered
+        self.job, self.layout = job, layout
         # If set, a slice is one micro-batch, so that all its backward rows stay in operands.
         self.keeps_factors = False
         self.count_progress: Callable[[], None] = lambda: None  # called before each micro-batch
-        self._sums_gradients = True  # otherwise only the statistics are valid
+        self._sums_dense_gradients = True  # a checker needs only their checksum
         network = describe_network(job, layout, weights, describe_dropout(job))
         self._level_tables = network.level_tables
         self._checksummed_entries = ChecksummedArrays("level tables", self._level_tables.entries)
@@ -112,15 +112,15 @@ class SliceTrainer:
     @functools.cached_property
     def check_trainer(self) -> "SliceTrainer":
         """A second workspace on the same weights, for the slice that this worker recomputes."""
-        trainer = SliceTrainer(self.job, self._layout, self._weights, self._pool, is_layered=False)
-        trainer.selector, trainer._sums_gradients = self.selector, False
+        trainer = SliceTrainer(self.job, self.layout, self._weights, self._pool, is_layered=False)
+        trainer.selector, trainer._sums_dense_gradients = self.selector, False
         trainer.count_progress = self.count_progress
         return trainer
 
     @functools.cached_property
     def selector(self) -> RecordSelector | None:
         """It exists under forward sampling. start_slice keeps its pilots current."""
-        layout = self._layout
+        layout = self.layout
         return RecordSelector(self.job, layout, self._weights, self._pool) if layout.pilot else None
 
     @property
@@ -197,7 +197,7 @@ class SliceTrainer:
 
     def compute_dense_gradients(self, chunk_indices: Int64Array, sums: Int64Array) -> None:
         """Overwrite sums with those chunks' gradient sums. Single-threaded and thread-safe."""
-        layout = self._layout
+        layout = self.layout
         value_counts = layout.chunk_value_counts[: layout.dense_chunk_count][chunk_indices]
         if len(sums) != value_counts.sum():
             raise ValueError(
@@ -227,7 +227,8 @@ class SliceTrainer:
     def get_statistics(self) -> Int64Array:
         """Return the slice's statistics after run_layers(0); see model.statistics.
 
-        Raises CorruptionError if a value of the slice has changed between its production and use.
+        Their gradient checksum lacks the embedding rows, which only the caller can number. Raises
+        CorruptionError if a value of the slice has changed between its production and use.
         """
         self.get_embedding_gradients()
         self._checksummed_entries.verify_checksums()
@@ -236,7 +237,7 @@ class SliceTrainer:
             raise CorruptionError(f"the products, activations and deltas are off by {balance:#x}")
         statistics[BALANCE_INDEX] = 0
         expected = statistics[EMBEDDING_TOTAL_INDEX]
-        if self._sums_gradients and expected != self._embedding_total:
+        if expected != self._embedding_total:
             raise CorruptionError(
                 f"the embedding gradients add up to {self._embedding_total}, expected {expected}"
             )
@@ -272,7 +273,7 @@ class SliceTrainer:
         if not sample_count:
             self._micro_batch.clear_gradients()
         self._checked_rows: list[Bytes] = []  # of all micro-batches but the last
-        self._statistics = np.zeros(get_statistic_count(self._layout), np.int64)
+        self._statistics = np.zeros(get_statistic_count(self.layout), np.int64)
         self._embedding_sums, self._embedding_total = NO_ROWS, 0
         self._checksummed_sums = ChecksummedArrays("embedding gradients")
         self._unsummed_count = 0  # samples whose embedding deltas are not in _embedding_sums
@@ -348,7 +349,7 @@ class SliceTrainer:
     def _should_run_layered(self, sample_count: int) -> bool:
         if self._is_layered is not None:
             return self._is_layered
-        layer_size = self._layout.dense_parameter_count // (self._layout.layer_count - 1)
+        layer_size = self.layout.dense_parameter_count // (self.layout.layer_count - 1)
         fits = sample_count * self._micro_batch.workspace_bytes_per_row <= _LAYERED_BYTES
         return (
             fits and sample_count * layer_size >= _LAYERED_PRODUCT_COUNT * self._pool.thread_count
@@ -359,14 +360,12 @@ class SliceTrainer:
             raise RuntimeError(f"run_layers has not reached layer {layer_index}")
 
     def _accumulate_micro_batch(self) -> None:
-        self._statistics += self._micro_batch.get_statistics()
-        if not self._sums_gradients:
-            return
         self._micro_batch.pilot_sums.fill(0)
+        self._statistics += self._micro_batch.get_statistics()
+        if not self._sums_dense_gradients:
+            return
         if len(self._dense_sums) == 0:
-            [self._dense_sums] = allocate_arrays(
-                [((self._layout.dense_parameter_count,), np.int64)]
-            )
+            [self._dense_sums] = allocate_arrays([((self.layout.dense_parameter_count,), np.int64)])
         store_all_gradients(
             self._pool.get_thread_state_address(), self.describe_gradients(0), self._dense_sums
         )
@@ -375,7 +374,7 @@ class SliceTrainer:
 
     def _reserve_embedding_deltas(self, sample_count: int) -> int:
         """Return the first of sample_count free rows of the embedding deltas."""
-        if len(self._layout.embedding_widths) == 0:
+        if len(self.layout.embedding_widths) == 0:
             return 0
         row_count = _EMBEDDING_DELTA_BYTES // self._embeddings.bytes_per_sample
         size = max(self._micro_batch_size, sample_count)
@@ -383,7 +382,7 @@ class SliceTrainer:
         capacity = min(self._sample_count, limit)
         if self._embeddings.sample_capacity < capacity:
             capacity += capacity // 8 if self._embeddings.sample_capacity else 0
-            self._embeddings = EmbeddingGradients(self._layout, self._pool, min(capacity, limit))
+            self._embeddings = EmbeddingGradients(self.layout, self._pool, min(capacity, limit))
         if self._unsummed_count + sample_count > limit:
             self._sum_embedding_deltas(is_last=False)
         self._unsummed_count += sample_count
@@ -392,12 +391,10 @@ class SliceTrainer:
     def _sum_embedding_deltas(self, is_last: bool) -> None:
         if self._unsummed_count == 0:
             return
-        sums = (
-            self._embeddings.sum_deltas(self._unsummed_count) if self._sums_gradients else NO_ROWS
-        )
+        sums = self._embeddings.sum_deltas(self._unsummed_count)
         if not is_last or len(self._embedding_sums.rows):
             self.verify_embedding_gradients()
-            sums = merge_row_sums(self._layout, [self._embedding_sums, sums])
+            sums = merge_row_sums(self.layout, [self._embedding_sums, sums])
         self._checksummed_sums = ChecksummedArrays("embedding gradients", *sums)
         key_checksum, total = self._embeddings.compute_checksums(self._unsummed_count, sums)
         self._statistics[BALANCE_INDEX:] -= key_checksum

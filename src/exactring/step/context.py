@@ -47,8 +47,8 @@ class StepRecords:
     factor_checksums: list[int] = field(default_factory=list)  # packed, minus unpacked
     # Those of the embedding rows served, and minus those received. All workers' add up to zero.
     delivered_row_checksums: list[int] = field(default_factory=list)
-    # Of a pair's embedding sums: the sent share times the pair's size, minus all of them.
-    share_checksums: list[int] = field(default_factory=list)
+    # Of the totals that this worker reports, in the form of the statistics' gradient checksum.
+    applied_gradient_checksums: list[int] = field(default_factory=list)
     busy_seconds: list[float] = field(default_factory=list)
 
     def list_checksums(self) -> tuple[list[int], ...]:
@@ -59,6 +59,7 @@ class StepRecords:
             self.reported_difference_checksums,
             self.applied_difference_checksums,
             self.dense_totals,
+            self.applied_gradient_checksums,
         )
 
 

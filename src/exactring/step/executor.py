@@ -24,7 +24,7 @@ from exactring.kernels.threads import ThreadPool
 from exactring.numerics.held_state import HeldState
 from exactring.numerics.model.compute_weights import ComputeWeights
 from exactring.numerics.model.forward import ALL_UNITS
-from exactring.numerics.model.statistics import DENSE_TOTAL_INDEX
+from exactring.numerics.model.statistics import DENSE_TOTAL_INDEX, GRADIENT_CHECKSUM_INDEX
 from exactring.numerics.slice_trainer import SliceTrainer
 from exactring.numerics.weights_hash import WeightsDigest
 from exactring.step.collective.dataflow import Dataflow, Graph
@@ -324,7 +324,7 @@ class StepExecutor:
     def _finish_slice(self, _: list[Any]) -> None:
         """Take what the next forward pass overwrites."""
         assert self._step is not None
-        self._step.statistics = self.context.trainer.get_statistics()
+        self._step.statistics = self._step.slices.own.get_statistics()
         if self._tiling.is_paired:
             self._step.checked_statistics = self._step.statistics
 
@@ -391,7 +391,7 @@ class StepExecutor:
             sum(previous.applied_difference_checksums),
             sum(previous.delivered_row_checksums),
             sum(records.factor_checksums),
-            sum(records.share_checksums),
+            sum(records.applied_gradient_checksums) - int(statistics[GRADIENT_CHECKSUM_INDEX]),
             sum(records.dense_totals) - int(statistics[DENSE_TOTAL_INDEX]),
             self._row_checks.mismatch_count,
             self._holder_checks.compute_checksum(),

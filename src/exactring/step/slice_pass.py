@@ -9,10 +9,12 @@ from exactring.job.layout import Layout
 from exactring.numerics.checksummed_arrays import ChecksummedArrays
 from exactring.numerics.model.early_blocks import WaitForUnits
 from exactring.numerics.model.forward import ALL_UNITS
+from exactring.numerics.model.statistics import GRADIENT_CHECKSUM_INDEX
 from exactring.numerics.pilot.selection import ChosenRecords
 from exactring.numerics.sampling.step_samples import StepSamples, compute_index_digest
 from exactring.numerics.slice_trainer import SliceTrainer
-from exactring.step.rows.requests import RowRequest, renumber_categories
+from exactring.step.rows.codec import checksum_row_sums
+from exactring.step.rows.requests import RowRequest, renumber_categories, restore_row_numbers
 
 ReadRecords = Callable[[Int64Array], Batch]  # by their global indices
 
@@ -35,6 +37,7 @@ class SlicePass:
         self._indices = samples.get_indices(positions.start, positions.stop)
         self._prefetched: Batch | None = None
         self._chosen: ChosenRecords | None = None  # under forward sampling, with _prefetched
+        self._request: RowRequest | None = None  # if the categories refer to its rows
         self._checksummed_prefetch = self._checksummed_batch = ChecksummedArrays("records")
         self._read_indices = [self._indices[:0]]
 
@@ -55,7 +58,7 @@ class SlicePass:
     def replace_categories(self, categories: Int32Array, request: RowRequest) -> None:
         """Make the prefetched records refer to the rows of request."""
         assert self._prefetched is not None
-        earlier = self._checksummed_prefetch
+        earlier, self._request = self._checksummed_prefetch, request
         self._set_prefetched(self._prefetched._replace(categories=categories), *request)
         earlier.verify_checksums()
 
@@ -73,11 +76,20 @@ class SlicePass:
 
     def compute_statistics(self) -> Int64Array:
         """Run the slice through all layers. Its statistics depend on all its results."""
-        trainer = self._trainer
         self.start_slice(lambda _: ALL_UNITS)
-        trainer.run_layers(0)
+        self._trainer.run_layers(0)
         self.verify_checksums()
-        return trainer.get_statistics()
+        return self.get_statistics()
+
+    def get_statistics(self) -> Int64Array:
+        """Return the trainer's statistics, with the embedding rows in their gradient checksum."""
+        layout, statistics = self._trainer.layout, self._trainer.get_statistics()
+        sums = self._trainer.get_embedding_gradients()
+        if self._request:
+            sums = restore_row_numbers(layout, self._request, sums)
+        checksums = statistics.view(np.uint64)
+        checksums[[GRADIENT_CHECKSUM_INDEX]] += np.uint64(checksum_row_sums(layout, sums))
+        return statistics
 
     def verify_checksums(self) -> None:
         """After the backward pass, raise CorruptionError if a checksummed array has changed."""

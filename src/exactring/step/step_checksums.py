@@ -20,7 +20,7 @@ class StepChecksums(NamedTuple):
     applied_differences: int
     delivered_rows: int
     factors: int
-    embedding_shares: int
+    applied_gradients: int  # minus the gradient checksum of the statistics
     dense_totals: int  # computed, minus predicted from the factors
     row_mismatch_count: int
     holder_difference: int
@@ -34,12 +34,12 @@ class StepChecksums(NamedTuple):
         applied = self.reported_differences * applier_count
         for name, actual, expected in (
             ("exchanged factors", self.factors, 0),
-            ("shares of the pairs' embedding gradients", self.embedding_shares, 0),
             ("dense gradients against their factors", self.dense_totals, 0),
             ("owners' totals", self.reported_totals, self.gradients),
             ("replicas' totals", self.replica_totals, self.gradients * (plan.holders.shape[1] - 1)),
             ("applied differences", self.applied_differences, applied),
             ("delivered embedding rows", self.delivered_rows, 0),
+            ("applied dense and embedding gradients", self.applied_gradients, 0),
         ):
             if (actual - expected) & MASK_64:
                 raise ChecksumError(

@@ -112,26 +112,30 @@ class Synchronizer:
         """Add the tasks that checksum the reported state, and own_chunks of the compute weights."""
         context = self._context
         self._own_checksums.fill(0)
-        for run, indices in (
-            (self._inspect_state, context.reported_chunks),
-            (self._inspect_weights, own_chunks if context.computes else _NO_VALUES),
-        ):
-            for start in range(0, len(indices), _CHUNKS_PER_TASK):
-                graph.add_task(
-                    functools.partial(run, indices[start : start + _CHUNKS_PER_TASK]), ()
-                )
+        _add_chunk_tasks(graph, self._inspect_state, context.reported_chunks)
+        if context.computes:
+            _add_chunk_tasks(graph, self._inspect_weights, own_chunks)
 
     def _compare_checksums(self, step: int) -> tuple[Result, Mask]:
         """Return the state's checksums and digest, and for each rank whether its weights differ."""
-        graph = Graph()
-        self._add_inspections(graph, np.arange(self._context.copied_chunk_count))
+        context, graph = self._context, Graph()
+        self._add_inspections(graph, np.arange(context.copied_chunk_count))
+        # A repair gives all workers the same weights, so a second holder must get the checksums.
+        confirmed = context.confirmed_chunks[context.confirmed_chunks < context.copied_chunk_count]
+        confirmed_checksums = np.zeros_like(self._state_checksums)
+
+        def confirm_state(chunk_indices: Int64Array, _: list[Any]) -> None:
+            confirmed_checksums[chunk_indices] = self._checksum_state(chunk_indices)
+
+        _add_chunk_tasks(graph, confirm_state, confirmed)
 
         def summarize() -> Summary:
-            return Summary(
-                _NO_VALUES, self._own_checksums.sum(keepdims=True), self._state_checksums
-            )
+            sums = confirmed_checksums.sum(keepdims=True)
+            return Summary(sums, self._own_checksums.sum(keepdims=True), self._state_checksums)
 
         result = self._run_collective(step, graph, summarize)
+        if result.sums[0] != result.chunk_values.sum():
+            raise ChecksumError(f"after step {step}, second holders got other compute weights")
         return result, self._computes & (result.member_values[:, 0] != result.chunk_values.sum())
 
     def _compute_checksums(self, chunk_indices: Int64Array, compute_bytes: Bytes) -> Int64Array:
@@ -139,10 +143,13 @@ class Synchronizer:
             compute_bytes, chunk_indices, self._context.layout.chunk_compute_byte_counts
         )
 
+    def _checksum_state(self, chunk_indices: Int64Array) -> Int64Array:
+        compute_bytes = self._context.held_state.get_compute_bytes(chunk_indices)
+        return self._compute_checksums(chunk_indices, compute_bytes)
+
     def _inspect_state(self, chunk_indices: Int64Array, _: list[Any]) -> None:
         copied = chunk_indices[chunk_indices < self._context.copied_chunk_count]
-        compute_bytes = self._context.held_state.get_compute_bytes(copied)
-        self._state_checksums[copied] = self._compute_checksums(copied, compute_bytes)
+        self._state_checksums[copied] = self._checksum_state(copied)
         self._context.hash_chunks(chunk_indices)
 
     def _inspect_weights(self, chunk_indices: Int64Array, _: list[Any]) -> None:
@@ -195,3 +202,10 @@ class Synchronizer:
         if self._context.routes.is_holder[chunk_indices[0]]:
             return self._context.held_state.get_compute_bytes(chunk_indices)
         return self._context.weights.get_chunks(chunk_indices)
+
+
+def _add_chunk_tasks(
+    graph: Graph, run: Callable[[Int64Array, list[Any]], None], chunk_indices: Int64Array
+) -> None:
+    for start in range(0, len(chunk_indices), _CHUNKS_PER_TASK):
+        graph.add_task(functools.partial(run, chunk_indices[start : start + _CHUNKS_PER_TASK]), ())

@@ -135,7 +135,9 @@ class WorkerGeneration:
                 GenerationFailed(self.number, "overflow", failure, overflow_step=error.step)
             )
         except Exception as error:
-            if isinstance(error, ChecksumError | CorruptionError):
+            # Any other exception is a bug, or comes from a flipped bit in the layout or the engine.
+            is_explained = isinstance(error, RingError | ExactringError | OSError | MemoryError)
+            if isinstance(error, ChecksumError | CorruptionError) or not is_explained:
                 retained_state.drop_state()  # also if no leader receives the report
             self._report_failure(error)
         finally:

@@ -171,7 +171,9 @@ class TrainingThread:
         if self._engine is None or self._engine.job != plan.job:
             self._engine = None  # free the old one before allocating
             self._engine = create_engine(self._resources, plan, layout)
-        elif plan.failed_check_count != self._failed_check_count:
+        elif plan.failed_check_count != self._failed_check_count or (
+            self._engine.trainer.layout is not layout  # the state was dropped
+        ):
             source, self._engine = self._engine.source, None  # any part may hold the wrong bit
             prefetcher = source if isinstance(source, PagePrefetcher) else None
             if prefetcher:

@@ -14,6 +14,7 @@ from exactring.kernels.gemm import PANEL_WIDTH, TILE_ROWS
 from exactring.kernels.random import Stream, derive_signed_key
 from exactring.kernels.threads import ThreadPool
 from exactring.numerics.model.checks.checked_rows import select_rows
+from exactring.numerics.model.checks.gradient_checksums import checksum_vector_sums
 from exactring.numerics.model.forward import build_category_error, check_batch_shapes
 from exactring.numerics.model.gradients import weight_gradients
 from exactring.numerics.model.gradients.backward_sampler import KeptRows
@@ -23,7 +24,11 @@ from exactring.numerics.model.level_tables import SUM_COUNT_PER_COLUMN
 from exactring.numerics.model.network import Network, find_block_starts
 from exactring.numerics.model.output_layer import view_target_bytes
 from exactring.numerics.model.row_blocks import LayerRun, Workspaces, run_blocks
-from exactring.numerics.model.statistics import TRACE_COLUMN_COUNT, get_statistic_count
+from exactring.numerics.model.statistics import (
+    GRADIENT_CHECKSUM_INDEX,
+    TRACE_COLUMN_COUNT,
+    get_statistic_count,
+)
 
 _NO_ACTIVATIONS = np.empty((0, 0, 0), np.uint8)
 _KEY_STREAMS = (  # by field of LayerRun
@@ -174,6 +179,10 @@ class MicroBatch:
 
     def get_statistics(self) -> Int64Array:
         totals: Int64Array = self._workspaces.statistics[: self._active_count].sum(axis=0)
+        gradients = self.describe_gradients(self._vector_sums[:0])
+        totals[[GRADIENT_CHECKSUM_INDEX]] += checksum_vector_sums(
+            gradients, self._layout.chunk_table
+        )
         return totals
 
     def _run_blocks(self, kernel: Callable[..., bool], run: LayerRun) -> None:

@@ -21,8 +21,9 @@ BALANCE_INDEX = -1  # the values produced minus the values used; see block_check
 DENSE_TOTAL_INDEX = -2  # the sum of all dense gradient sums, predicted from their factors
 EMBEDDING_TOTAL_INDEX = -3  # the same for the embedding gradient sums
 ROW_DIGEST_INDEX = -4  # of the inputs and deltas of each backward row in each layer
-CHECK_STATISTIC_COUNT = 4
-PILOT_OVERFLOW_INDEX = -5  # samples whose deltas overflow in the pilot, if there is one
+GRADIENT_CHECKSUM_INDEX = -5  # of all gradient sums by position; see gradient_checksums.py
+CHECK_STATISTIC_COUNT = 5
+PILOT_OVERFLOW_INDEX = -6  # samples whose deltas overflow in the pilot, if there is one
 # The columns of a row's trace: a digest of its loss, inputs and deltas, and the indices of the
 # threads that ran it forward and backward. See checked_rows.py.
 TRACE_COLUMN_COUNT = 3

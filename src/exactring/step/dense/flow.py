@@ -290,8 +290,11 @@ class DenseFlow:
             Action.PACK_DIFFERENCES if self._defers_differences else Action.ADD_DIFFERENCES
         )
         report = Action.REPORT | Action.MISSING_REPLICA * missing_count
+        # All differences may come from the reporter, so a second holder states their checksum.
+        states_checksum = routes.is_confirmer if self._is_recomputed else routes.is_reporter
         return (
             Action.UPDATE
+            | Action.CHECKSUM_DIFFERENCES * bool(states_checksum[chunk])
             | report * bool(routes.is_reporter[chunk])
             | Action.CONFIRM * bool(self._is_recomputed and routes.is_confirmer[chunk])
             | Action.PACK_DIFFERENCES * ((Kind.DENSE_DIFFERENCES, chunk) in self._stages)
@@ -367,7 +370,8 @@ class DenseFlow:
         width, weights = max(map(len, input_slots)), self._context.weights
         padded = [slots + [NO_SLOT] * (width - len(slots)) for slots in input_slots]
         arrays = [np.array(column, np.int64) for column in (*columns, padded, output_slots)]
-        return ChunkBatch._make([*arrays, weights.storage, weights.locations])
+        tables = weights.locations, self._context.layout.chunk_table
+        return ChunkBatch._make([*arrays, weights.storage, *tables])
 
     def _run_merged_batches(self, indices: list[int]) -> None:
         tasks = [self._tasks[index] for index in indices]

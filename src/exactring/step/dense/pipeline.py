@@ -18,6 +18,7 @@ from exactring.kernels.parallel import get_scratch, parallel_kernel
 from exactring.kernels.sha256 import DIGEST_BYTES
 from exactring.kernels.signatures import Bytes1D, Int64s1D, Int64s2D, describe_tuple
 from exactring.numerics.digest_trees import TREE_ARRAYS_TYPE, TreeArrays, update_trees
+from exactring.numerics.model.checks.gradient_checksums import checksum_chunk_sums
 from exactring.numerics.model.compute_weights import add_to_chunks
 from exactring.numerics.model.gradients.weight_gradients import (
     GRADIENT_INPUTS_TYPE,
@@ -50,7 +51,8 @@ class Action(enum.IntEnum):
     GATHER = 32
     ADD_DIFFERENCES = 64
     CONFIRM = 128  # hash the update as the second holder
-    MISSING_REPLICA = 256  # times the number of replicas for which the reporter adds the checksum
+    CHECKSUM_DIFFERENCES = 256  # state the checksum of the differences that all workers must apply
+    MISSING_REPLICA = 512  # times the number of replicas for which the reporter adds the checksum
 
 
 class Total(enum.IntEnum):
@@ -62,13 +64,14 @@ class Total(enum.IntEnum):
     REPORTED_DIFFERENCE_CHECKSUM = 3
     APPLIED_DIFFERENCE_CHECKSUM = 4
     DENSE_TOTAL = 5
-    GRADIENT_TIME_NS = 6
-    MALFORMED_COUNT = 7
+    APPLIED_GRADIENT_CHECKSUM = 6
+    GRADIENT_TIME_NS = 7
+    MALFORMED_COUNT = 8
 
 
 _TOTAL_COUNT = len(Total)
 _NEEDS_DIGEST = Action.REPORT | Action.CONFIRM
-_NEEDS_DIFFERENCES = Action.REPORT | Action.PACK_DIFFERENCES | Action.ADD_DIFFERENCES
+_NEEDS_DIFFERENCES = Action.CHECKSUM_DIFFERENCES | Action.PACK_DIFFERENCES | Action.ADD_DIFFERENCES
 
 
 class ChunkBatch(NamedTuple):
@@ -80,6 +83,7 @@ class ChunkBatch(NamedTuple):
     output_slots: Int64s2D  # of the packed sums and the packed differences, by chunk
     weight_storage: Bytes1D  # these two are those of ComputeWeights
     weight_locations: Int64s2D
+    chunk_table: Int64s2D  # that of the layout
 
 
 @inline_kernel
@@ -114,7 +118,7 @@ def _compute_sums(
 def _use_differences(batch: ChunkBatch, index: int, differences: Bytes, totals: Int64Array) -> None:
     actions, chunks = batch.actions[index], batch.chunk_indices[index : index + 1]
     checksum = checksum_bytes(differences, chunks[0])
-    if actions & Action.REPORT:
+    if actions & Action.CHECKSUM_DIFFERENCES:
         _add_total(totals, Total.REPORTED_DIFFERENCE_CHECKSUM, checksum)
     if actions & Action.ADD_DIFFERENCES:
         if not add_to_chunks(batch.weight_storage, batch.weight_locations, chunks, differences):
@@ -164,6 +168,8 @@ def _process_chunk(
         raise ValueError("a chunk to update is not held")
     if actions & Action.REPORT:
         _add_total(totals, Total.REPORTED_TOTAL_CHECKSUM, checksum)
+        applied_checksum = checksum_chunk_sums(sums, batch.chunk_table[chunks[0]])
+        _add_total(totals, Total.APPLIED_GRADIENT_CHECKSUM, applied_checksum)
         for _ in range(actions // Action.MISSING_REPLICA.value):
             _add_total(totals, Total.REPLICA_TOTAL_CHECKSUM, checksum)
     else:

@@ -101,6 +101,13 @@ class RowCodec:
         return SparseRows(rows, values)
 
 
+def checksum_row_sums(layout: Layout, sums: SparseRows) -> int:
+    """Return the same as RowCodec(layout).compute_checksum(sums)."""
+    widths = layout.embedding_widths
+    keys = _draw_column_keys(int(widths.max(initial=0)))
+    return _checksum_rows(*sums, _NO_COUNTS, layout.embedding_row_starts, widths, keys)
+
+
 @compile_kernel("uint64[::1](int64)")
 def _draw_column_keys(column_count: int) -> NDArray[np.uint64]:
     keys = np.empty(column_count, np.uint64)

@@ -65,8 +65,10 @@ class SparseFlow:
         self.sources = routes.list_level_peers().union(routes.replica_sources)
         self.targets = routes.list_level_peers().union(routes.replica_targets)
         self._fetches = context.fetches_rows
-        # A slice and its check read the same fetched rows, so a replica states their checksum.
-        self._confirms_rows = self._fetches and context.plan.recomputes_any_step
+        # A slice and its check read what one owner has sent, so a replica states its checksum.
+        is_checked = context.plan.recomputes_any_step
+        self._confirms_rows = is_checked and self._fetches
+        self._confirms_differences = is_checked and self._delivery is RowDelivery.DIFFERENCES
         self._codec, self._request_codec = RowCodec(layout), RowCodec(layout, has_counts=True)
         self._stored_request = self._request = row_requests.create_empty_request(layout)
         self._stored_checksum = 0
@@ -75,10 +77,8 @@ class SparseFlow:
         self._requests_up: list[dict[int, SparseRows]] = [{} for _ in self._levels]
         self._requests_down: list[dict[int, SparseRows]] = [{} for _ in self._levels]
         self._summed_chunks: Mask | None = None  # the share of one machine of a pair
-        self._pair_size = 1
         if (groups := context.check_groups).is_paired and context.computes:
             ranks = groups.list_ranks(groups.indices[context.rank])
-            self._pair_size = len(ranks)
             self._summed_chunks = np.resize(ranks, len(routes.owned_chunks)) == context.rank
         self._copy_count = sum(member.computes for member in context.plan.members)
 
@@ -171,7 +171,6 @@ class SparseFlow:
 
     def _start_sums(self, has_gradients: bool, _: list[Any]) -> None:
         context, sums, requests = self._context, NO_ROWS, NO_ROWS
-        all_sums = None
         if has_gradients:
             sums = context.trainer.get_embedding_gradients()
             if self._fetches:
@@ -179,15 +178,11 @@ class SparseFlow:
                     raise CorruptionError("the fetched embedding rows changed before their use")
                 sums = row_requests.restore_row_numbers(context.layout, self._stored_request, sums)
             if self._summed_chunks is not None:
-                all_sums, sums = sums, self._codec.select(sums, self._summed_chunks)
+                sums = self._codec.select(sums, self._summed_chunks)
         if self._fetches:
             requests = SparseRows(self._request.rows, np.ones_like(self._request.rows))
-        context.records.gradient_checksums.append(checksum := self._codec.compute_checksum(sums))
+        context.records.gradient_checksums.append(self._codec.compute_checksum(sums))
         self._pass_up(0, _Partial(sums, requests))
-        if all_sums:
-            context.records.share_checksums.append(
-                self._pair_size * checksum - self._codec.compute_checksum(all_sums)
-            )
         if has_gradients:  # the trainer's checksum covers them until the one above takes over
             context.trainer.verify_embedding_gradients()
 
@@ -297,23 +292,31 @@ class SparseFlow:
         checksums = (
             records.reported_total_checksums if is_owner else records.replica_total_checksums
         )
-        checksums.append(self._codec.compute_checksum(totals))
+        checksums.append(checksum := self._codec.compute_checksum(totals))
+        if is_owner:
+            records.applied_gradient_checksums.append(checksum)
         for mask in self._routes.missing_replicas if is_owner else ():
             missing_totals = self._codec.select(totals, mask)
             records.replica_total_checksums.append(self._codec.compute_checksum(missing_totals))
         uses_differences = context.computes and self._delivery is RowDelivery.TOTALS
         uses_differences |= is_owner and not self._fetches
         differences = context.held_state.apply_sparse(
-            context.dataflow.step, totals, uses_differences, context.pool.get_thread_state_address()
+            context.dataflow.step,
+            totals,
+            uses_differences or self._confirms_differences,
+            context.pool.get_thread_state_address(),
         )
         failpoints.hit("ring.update")
         if differences is None:
             return NO_ROWS
         differences = self._codec.drop_zero_rows(differences)
-        self._add_differences(differences)
-        if is_owner:
-            checksum = self._codec.compute_checksum(differences)
-            context.records.delivered_row_checksums.append(checksum * self._copy_count)
+        if uses_differences:
+            self._add_differences(differences)
+        stated = differences if is_owner else NO_ROWS
+        if self._confirms_differences:
+            stated = self._codec.select(differences, self._routes.confirmed_chunks)
+        checksum = self._codec.compute_checksum(stated)
+        records.delivered_row_checksums.append(checksum * self._copy_count)
         return differences
 
     def _add_differences(self, differences: SparseRows) -> None:

@@ -5,7 +5,7 @@ from typing import NamedTuple
 import numpy as np
 from numba import types
 
-from exactring.job.arrays import Int8Array, Int32Array
+from exactring.job.arrays import Bytes, Int8Array, Int32Array
 from exactring.job.layout import DELTA_FRACTION, ERROR_FRACTION
 from exactring.kernels.gemm import UNSIGNED_OFFSET
 from exactring.kernels.ir.lanes import LANE_COUNT
@@ -23,6 +23,11 @@ from exactring.kernels.signatures import (
     describe_tuple,
 )
 from exactring.numerics.model.checks.block_checksums import sum_layer_inputs, sum_row, sum_totals
+from exactring.numerics.model.checks.gradient_checksums import (
+    COLUMN_AXIS,
+    ROW_AXIS,
+    sum_keyed_row,
+)
 from exactring.numerics.model.column_dropout import fill_dropped_columns
 from exactring.numerics.model.formats import UNIT_DROPOUT_SCALE
 from exactring.numerics.model.gradients.deltas import (
@@ -35,12 +40,13 @@ from exactring.numerics.model.gradients.embedding_gradients import EmbeddingDelt
 from exactring.numerics.model.gradients.output_gradients import propagate_errors
 from exactring.numerics.model.gradients.weight_gradients import PackedOperands, pack_operands
 from exactring.numerics.model.level_tables import add_level_deltas
-from exactring.numerics.model.network import NETWORK_TYPE, Network, get_input_width
+from exactring.numerics.model.network import NETWORK_TYPE, Layer, Network, get_input_width
 from exactring.numerics.model.statistics import (
     BALANCE_INDEX,
     DENSE_TOTAL_INDEX,
     EMBEDDING_TOTAL_INDEX,
     FIRST_OVERFLOW_INDEX,
+    GRADIENT_CHECKSUM_INDEX,
     LAYER_STRIDE,
     ROW_DIGEST_INDEX,
     TRACE_DIGEST,
@@ -214,6 +220,20 @@ def _record_used_factors(
     workspace.statistics[ROW_DIGEST_INDEX] += digest
 
 
+@helper_kernel
+def _predict_matrix_checksum(layer: Layer, layer_index: int, deltas: Deltas, inputs: Bytes) -> int:
+    """Return the block's term of the gradient checksum of a hidden matrix."""
+    checksum, tensor_index, signed_inputs = 0, 2 * layer_index, inputs.view(np.int8)
+    for row, exponent in enumerate(deltas.exponents):
+        delta_sum = sum_keyed_row(deltas.mantissas, row, layer.fan_out, tensor_index, ROW_AXIS)
+        if layer_index:
+            input_sum = sum_keyed_row(inputs, row, layer.fan_in, tensor_index, COLUMN_AXIS)
+        else:
+            input_sum = sum_keyed_row(signed_inputs, row, layer.fan_in, tensor_index, COLUMN_AXIS)
+        checksum += delta_sum * input_sum << exponent
+    return checksum
+
+
 @compile_kernel(
     types.void(
         types.int64,
@@ -256,6 +276,9 @@ def run_backward_block(
         else:
             layer, mantissas = network.layers[index], workspace.mantissas[index % 2]
             pack_operands(operands, index, layer, mantissas, deltas.exponents, inputs)
+            statistics[GRADIENT_CHECKSUM_INDEX] += _predict_matrix_checksum(
+                layer, index, deltas, inputs
+            )
             if index:
                 factors = layer, deltas.mantissas, 0
                 multiply_deltas(thread_state_address, network, *factors, totals, statistics)
