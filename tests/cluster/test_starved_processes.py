@@ -1,4 +1,4 @@
-"""Open bugs of a host with dozens of machines on each core (journal/thousand-processes.md)."""
+"""A host with dozens of machines on each core (journal/thousand-processes.md)."""
 
 import asyncio
 import hashlib
@@ -71,7 +71,6 @@ async def count_connected_workers(resources, timeout_s):
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each attempt expires in the queue")
 def test_all_workers_connect_to_a_coordinator_with_slow_handshakes(tmp_path):
     create_credentials(credentials := tmp_path / "credentials")
     listener = create_listener("127.0.0.1", 0)
@@ -91,7 +90,6 @@ def test_all_workers_connect_to_a_coordinator_with_slow_handshakes(tmp_path):
         assert asyncio.run(count_connected_workers(resources, timeout_s)) == WORKER_COUNT
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only processor time is measured")
 def test_runnable_training_thread_is_not_reported_as_blocked(monkeypatch):
     def compute_hashes(stop_event):
         while not stop_event.is_set():

@@ -27,6 +27,7 @@ class Welcome(Message, frozen=True):
     failure_timeout_s: float
     heartbeat_interval_s: float  # of the worker's heartbeats
     leader_interval_s: float = 0.0  # between these messages
+    probes_disk: bool = False  # some machine's disk has begun to stall, and others may share it
 
 
 class Refusal(Message, frozen=True):

@@ -14,12 +14,13 @@ from typing import NoReturn
 
 from exactring.cluster.processes import lacks_descriptors
 from exactring.cluster.protocol import Activity, Heartbeat, TimeUsage
+from exactring.cluster.worker.disk_probe import DiskProbe
 from exactring.cluster.worker.resources import Resources
 from exactring.cluster.worker.training_thread import TrainingThread
 from exactring.step.executor import StepExecutor
 from exactring.transport.wait_timer import WaitTimer
 
-# A thread that polls a lock or a file uses less; one of 1,000 workers on 32 cores gets more.
+# A thread that polls a lock or a file uses less.
 _MIN_COMPUTING_SHARE = 0.01
 _COMPUTE_THREAD_NAMES = ("training", "compute", "loops")
 _THREAD_CLOCK_FLAGS = 6  # CPUCLOCK_PERTHREAD_MASK | CPUCLOCK_SCHED
@@ -40,6 +41,7 @@ class HealthMeter:
         self._processor_time_s = time.process_time()
         self._thread_times_s: dict[int, float] = {}
         self._machine_times_s = _read_machine_times_s() or (0.0, 0.0)
+        self._disk_probe: DiskProbe | None = None
         self._suspended_s = 0.0  # since the last heartbeat
         self._waits = WaitTimer()  # of the last heartbeat's executor, with its totals at that time
         self._wait_totals: tuple[float, int, dict[int, float]] = (0.0, 0, {})
@@ -58,6 +60,12 @@ class HealthMeter:
             delay_s = time.monotonic() - due_at_s
             self._suspended_s += interval_s + delay_s if delay_s > _TIMER_TOLERANCE_S else 0.0
 
+    def start_disk_probe(self) -> None:
+        settings = self._resources.settings
+        if settings.worker_index == 0:
+            self._disk_probe = self._disk_probe or DiskProbe(settings.data_directory)
+            self._disk_probe.start_probe()
+
     def restart_timers(self) -> None:
         """Call it when the whole process was suspended, which is not one thread's fault."""
         self._progressed_at_s = self._unblocked_at_s = time.monotonic()
@@ -75,6 +83,9 @@ class HealthMeter:
         is_computing = self._measure_compute_time_s() > _MIN_COMPUTING_SHARE * duration_s
         if activity != "working" or is_computing or self._progressed_at_s == now_s:
             self._unblocked_at_s = now_s
+        elif any(map(_is_runnable, self._thread_times_s)):
+            # Only this interval is omitted, because a thread that polls is runnable at times too.
+            self._unblocked_at_s = min(now_s, self._unblocked_at_s + duration_s)
         frames = (
             executor.list_missing_frames() if executor and self._progressed_at_s < now_s else []
         )
@@ -91,6 +102,7 @@ class HealthMeter:
             awaits_publication=generation is not None and generation.saver.awaits_publication,
             store_problem=prefetcher.store_problem if prefetcher else None,
             usage=self._measure_usage(executor, duration_s),
+            probe_stall_s=self._disk_probe.measure_stall_s() if self._disk_probe else 0.0,
         )
 
     def _get_activity(self, executor: StepExecutor | None) -> Activity:
@@ -147,6 +159,15 @@ class HealthMeter:
             stolen_s=stolen_s,
             busy_s=busy_s,
         )
+
+
+def _is_runnable(thread_id: int) -> bool:
+    """Return whether the thread runs or waits for a processor."""
+    try:
+        with open(f"/proc/self/task/{thread_id}/stat", "rb") as file:
+            return file.read().rpartition(b")")[2].startswith(b" R")
+    except OSError:  # it has ended, or no descriptor is free
+        return False
 
 
 def _read_machine_times_s() -> tuple[float, float] | None:

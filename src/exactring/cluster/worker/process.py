@@ -263,6 +263,8 @@ class _WorkerProcess:
                 resources.failure_timeout_s, resources.heartbeat_interval_s = timeout_s, interval_s
                 resources.leader_interval_s = max(interval_s, message.leader_interval_s)
                 resources.report_contact(LeaderHeard(timeout_s, self._expects_leader))
+                if message.probes_disk:
+                    self._health.start_disk_probe()
             case protocol.CoordinatorExiting():
                 self._expects_leader = False
                 resources.report_contact(LeaderHeard(resources.failure_timeout_s, False))

@@ -6,10 +6,13 @@ from collections.abc import Mapping
 from exactring.cluster.control.context import Context
 from exactring.cluster.control.copies.placement import MIN_HOLDER_COUNT
 from exactring.cluster.control.health.findings import Finding
+from exactring.cluster.protocol import Heartbeat
 from exactring.storage.commit_record import MachineId
 
 # The operations of a shared hang start, end and are reported at slightly different times.
 MAX_STALL_SKEW = 1  # failure timeouts
+# After a stall this long, all machines probe their disks. A probe this long counts as a stall.
+PROBE_DELAY = 1  # failure timeouts
 DISK_STALL_REASON = "a disk operation makes no progress"
 
 
@@ -28,6 +31,17 @@ class DiskStalls:
     @property
     def is_shared(self) -> bool:
         return self._context.now_s < self._shared_until_s
+
+    def needs_probes(self, heartbeat: Heartbeat) -> bool:
+        """Return whether a stall is about to be blamed, although idle disks may hang too."""
+        return PROBE_DELAY < heartbeat.disk_stall_s / self._context.timeout_s <= self._stall_limit
+
+    def measure_stall_s(self, heartbeat: Heartbeat) -> float:
+        """A stalled probe counts for the majority, but never as a hung disk."""
+        timeout_s = self._context.timeout_s
+        if heartbeat.probe_stall_s > PROBE_DELAY * timeout_s:
+            return max(heartbeat.disk_stall_s, self._stall_limit * timeout_s)
+        return heartbeat.disk_stall_s
 
     def find_hung_disks(
         self, stalls_s: Mapping[MachineId, float], zones: Mapping[MachineId, str | None]

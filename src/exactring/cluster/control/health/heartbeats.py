@@ -31,9 +31,11 @@ class Heartbeats:
         self._leader_interval_s = self.interval_s
         self._due_at_s = self._congested_until_s = context.now_s
         self._unsent_ids: list[int] = []
+        self.probes_disks = False
 
     def create_welcome(self) -> protocol.Welcome:
-        return protocol.Welcome(self._context.timeout_s, self.interval_s, self._leader_interval_s)
+        intervals_s = self.interval_s, self._leader_interval_s
+        return protocol.Welcome(self._context.timeout_s, *intervals_s, self.probes_disks)
 
     def send_due(self, connection_ids: Collection[int]) -> None:
         """Send the leader's heartbeats, in a large cluster at half the workers' rate."""

@@ -39,10 +39,14 @@ HANDSHAKE_COST_S = 0.002  # the coordinator's processor time for one TLS connect
 # Added to the connect timeout for each worker. An attempt that gives up in the coordinator's queue
 # still costs it a handshake, and so makes the others time out too.
 QUEUE_TIME_S = 0.01
+# The same for the oldest attempt at each URL, which stays open beside the later ones. It keeps its
+# position in the queue of a starved coordinator, and delays no attempt after a partition.
+MAX_QUEUE_TIME_S = 0.5
 
 _logger = logging.getLogger(__name__)
 
 Receive = Callable[[protocol.CoordinatorMessage], None]
+_Attempts = dict[asyncio.Task[Socket], str]  # with their URLs
 
 
 async def maintain_connection(
@@ -96,6 +100,15 @@ class _Dialer:
 
     async def connect(self, is_delayed: bool = False) -> tuple[str, Socket]:
         """Return a leader's URL and socket. is_delayed waits before the first attempt too."""
+        attempts: _Attempts = {}
+        try:
+            return await self._repeat_attempts(attempts, is_delayed)
+        finally:
+            for attempt in [item for item in attempts if not item.cancel()]:
+                if attempt.exception() is None:
+                    await attempt.result().close()
+
+    async def _repeat_attempts(self, attempts: _Attempts, is_delayed: bool) -> tuple[str, Socket]:
         urls, round_count = self._resources.settings.coordinator_urls, 0
         timeouts = dict.fromkeys(urls, CONNECT_TIMEOUT_FACTOR)
         waiting_at_s = time.monotonic() + WAITING_TIMEOUT_FACTOR * self._resources.failure_timeout_s
@@ -107,7 +120,7 @@ class _Dialer:
             for _ in urls:
                 url, self._next_index = urls[self._next_index], (self._next_index + 1) % len(urls)
                 try:
-                    return url, await self._open_socket(url, timeouts[url], is_waiting)
+                    return await self._add_attempt(attempts, url, timeouts[url], is_waiting)
                 except (aiohttp.ClientError, OSError) as error:
                     if getattr(error, "status", None) == HTTPStatus.CONFLICT:
                         os._exit(ProcessExit.NEEDS_AGENT)
@@ -119,6 +132,21 @@ class _Dialer:
                     self._log_problem(url, error)
             self._resources.report_contact(LeaderMissed(has_follower))
             round_count += 1
+
+    async def _add_attempt(
+        self, attempts: _Attempts, url: str, timeout: float, is_waiting: bool
+    ) -> tuple[str, Socket]:
+        """Return the first socket that any of attempts opens, or raise the new one's error."""
+        queue_time_s = QUEUE_TIME_S if url in attempts.values() else MAX_QUEUE_TIME_S
+        newest = asyncio.create_task(self._open_socket(url, timeout, is_waiting, queue_time_s))
+        attempts[newest] = url
+        async with asyncio.timeout(self._compute_timeout_s(timeout, QUEUE_TIME_S)):
+            while True:
+                done, _ = await asyncio.wait(attempts, return_when=asyncio.FIRST_COMPLETED)
+                attempt = done.pop()
+                attempt_url = attempts.pop(attempt)
+                if attempt is newest or attempt.exception() is None:
+                    return attempt_url, attempt.result()
 
     async def find_successor(self, leader_url: str) -> tuple[str, Socket] | None:
         """If the steps wait, tell each follower so, and return one that has taken over."""
@@ -137,11 +165,16 @@ class _Dialer:
         limit_s = first_s + 2 * spread_s if spread_s else UNKNOWN_SIZE_RETRY_INTERVAL * timeout_s
         return random.uniform(0, min(limit_s, (first_s + spread_s) * 2 ** min(round_count, 10)))
 
-    async def _open_socket(self, url: str, timeout: float, is_waiting: bool) -> Socket:
+    def _compute_timeout_s(self, timeout: float, queue_time_s: float) -> float:
+        """timeout is in failure timeouts, and queue_time_s is added for each worker."""
+        return timeout * self._resources.failure_timeout_s + queue_time_s * self._get_ring_size()
+
+    async def _open_socket(
+        self, url: str, timeout: float, is_waiting: bool, queue_time_s: float = QUEUE_TIME_S
+    ) -> Socket:
         resources = self._resources
         flags = {protocol.WAITING_HEADER: is_waiting, protocol.STALLED_HEADER: self._is_stalled()}
-        queue_time_s = QUEUE_TIME_S * self._get_ring_size()
-        async with asyncio.timeout(timeout * resources.failure_timeout_s + queue_time_s):
+        async with asyncio.timeout(self._compute_timeout_s(timeout, queue_time_s)):
             return await self._session.ws_connect(
                 url + protocol.WORKER_PATH,
                 ssl=resources.tls.client if resources.tls else True,
