@@ -9,6 +9,7 @@ from exactring.cluster import protocol
 from exactring.cluster.control.context import Context
 from exactring.cluster.control.health.findings import Finding
 from exactring.cluster.control.health.losses import EARLY_LOSS_WEIGHT
+from exactring.cluster.control.membership.early_probation import EarlyProbation
 from exactring.cluster.control.membership.generation import Generation, Successor
 from exactring.cluster.control.membership.preparation import Preparation
 from exactring.cluster.control.roster import Roster, Worker, is_copying_ledger
@@ -35,6 +36,7 @@ class Admission:
     def __init__(self, context: Context, roster: Roster) -> None:
         self._context, self._roster = context, roster
         self._numbers = itertools.count()
+        self.early_probation = EarlyProbation(context, self._numbers)
         self._running: Preparation | None = None
         self._passed: Preparation | None = None  # finished, without the joiners that failed
         # A joiner of these machines failed its probation or was lost during it. So that a crash
@@ -56,6 +58,21 @@ class Admission:
     def receive_report(self, worker: Worker, report: protocol.Prepared) -> None:
         if self._running:
             self._running.receive_report(worker, report)
+        self.early_probation.receive_report(worker, report)
+
+    def advance_early_probation(
+        self, generation: Generation, workers: list[Worker], may_start: bool
+    ) -> None:
+        """The arguments are as in advance_preparation. A preparation replaces this probation."""
+        joiners = [
+            worker
+            for worker in workers
+            if worker not in generation.ranks
+            and worker.hello.machine.name not in self._unstable_machines
+            and self._has_ledger(worker)
+        ]
+        may_start &= not (self._running or self._passed)
+        self.early_probation.advance_probation(generation, joiners, may_start)
 
     def advance_preparation(
         self, generation: Generation, workers: list[Worker], may_start: bool, is_urgent: bool
@@ -85,6 +102,7 @@ class Admission:
                 self._finish_phase(self._running, opens_links=not (is_urgent or may_hold))
         elif may_start and (joiners or generation.are_moves_due):
             joiners = stable if stable or generation.are_moves_due else joiners
+            self.early_probation.cancel_probation()
             number, self._started_at_s = next(self._numbers), self._context.now_s
             self._running = Preparation(self._context, generation, joiners, number, is_postponed)
             self._context.log(
@@ -98,6 +116,7 @@ class Admission:
         return self._is_change_due
 
     def cancel_preparation(self) -> None:
+        self.early_probation.cancel_probation()
         if current := self._running or self._passed:
             current.cancel()
         self._running = self._passed = None
@@ -110,6 +129,7 @@ class Admission:
                 self._failure_intervals_s.clear()
             self._failed_at_s = self._context.now_s
         self._is_change_due = self._is_held = False
+        self.early_probation.cancel_probation()
         if self._running:
             self.cancel_preparation()
 
@@ -117,6 +137,7 @@ class Admission:
         return self._passed.joiners if self._passed else []
 
     def take_successor(self) -> Successor | None:
+        self.early_probation.forget_workers()
         passed, self._passed = self._passed, None
         return passed.describe_successor() if passed and not passed.is_postponed else None
 
@@ -187,4 +208,5 @@ class Admission:
                 reason = f"it failed its probation: {problem}"
                 self._roster.report_finding(Finding(joiner.hello.machine, "unusable", reason))
         self._unstable_machines -= {joiner.hello.machine.name for joiner in preparation.joiners}
+        self.early_probation.passed_workers -= failed
         self._remove_joiners(preparation, failed)

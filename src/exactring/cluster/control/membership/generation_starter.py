@@ -157,6 +157,7 @@ class GenerationStarter:
         if previous.plan is None:
             return []
         admitted = self._state.admitted_workers.union(self._state.admission.list_admitted_joiners())
+        admitted |= self._state.admission.early_probation.passed_workers
         members, step = set(previous.members if previous.is_training else ()), previous.plan.step
         return [
             worker

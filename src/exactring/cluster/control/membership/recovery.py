@@ -292,8 +292,13 @@ class Recovery(RecoveryState):
         if any(worker.heartbeat.page_error for worker in generation.workers):
             is_blocked = True  # during an outage of the store, only the absent machines have them
             self._roster.lift_optional_quarantines()
-        may_start = (generation.is_training or is_blocked) and self.timers.is_join_due(generation)
+        is_join_due = self.timers.is_join_due(generation)
+        may_start = (generation.is_training or is_blocked) and is_join_due
         workers = [w for w in workers if not (w.is_leaving or self._roster.is_suspect(w))]
+        if generation.uses_memory and not generation.is_training:
+            self.admission.advance_early_probation(
+                generation, workers, is_join_due and not may_start
+            )
         is_urgent = is_blocked or saves.second_zone_since_s < math.inf
         is_prepared = self.admission.advance_preparation(generation, workers, may_start, is_urgent)
         has_saved = generation.save_count > 0 or not saves_at_start(generation)
