@@ -128,6 +128,48 @@ import exactring.__main__
     assert events.count("a complete save was not published") == damaged_term_count
 
 
+def run_damaged_coordinator(tmp_path, defect, step_count=12):
+    """Return the exit code and the standard error of a coordinator with two machines."""
+    job, directory = write_job_file(tmp_path / "job.toml", steps=step_count), tmp_path / "run"
+    code = f"{IMPORTS}{defect}\nimport exactring.__main__"
+    command = sys.executable, "-c", code, "coordinator", job, "--run-dir", directory
+    options = "--listen", "127.0.0.1:0", "--failure-timeout", "1", "--exit-when-done"
+    with ExitStack() as stack:
+        log = stack.enter_context((tmp_path / "coordinator.log").open("w+"))
+        process = stack.enter_context(subprocess.Popen([*command, *options], stderr=log))
+        stack.callback(process.kill)
+        url = wait_until(lambda: read_cluster_info(directory), COMMAND_TIMEOUT_S).url
+        for machine in "ab":
+            start_machine(stack, url, tmp_path / machine, "--threads", 1)
+        return process.wait(180), (tmp_path / "coordinator.log").read_text()
+
+
+def test_periodic_listings_do_not_hide_that_a_later_save_is_lost(tmp_path):
+    defect = """
+from exactring.cluster.control.copies import repair
+repair.RETRY_INTERVAL = 2
+count_copies, contexts = saves.SaveCollector._count_copies, []
+def lose_report(self, rank):
+    contexts.append(self._context)
+    if self.published_step < 0 or self._context is not contexts[0]:
+        count_copies(self, rank)
+saves.SaveCollector._count_copies = lose_report
+"""
+    exit_code, log = run_damaged_coordinator(tmp_path, defect, step_count=2000)
+    assert exit_code == 0 and "a complete save was not published" in log
+
+
+def test_a_coordinator_whose_decoder_refuses_valid_messages_exits(tmp_path):
+    defect = """
+import msgspec
+from exactring.cluster import protocol
+decode = msgspec.msgpack.Decoder(protocol.Hello | protocol.Heartbeat).decode
+protocol.decode_worker_message = worker_connection.decode_worker_message = decode
+"""
+    exit_code, log = run_damaged_coordinator(tmp_path, defect)
+    assert exit_code == 1 and "cannot decode a message that a new process can" in log
+
+
 @pytest.mark.parametrize("name", ["workers", "blocked_loop"])
 def test_train_replaces_a_coordinator_with_a_lasting_defect(tmp_path, monkeypatch, name):
     marker = tmp_path / "damaged"

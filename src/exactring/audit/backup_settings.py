@@ -103,6 +103,7 @@ def _read_settings(
         lineage=files.read_lineage(),
         package=package,
         resumed_backup=path,
+        loaded_job_hash=history.record.job_hashes[-1],
         origin=_build_origin(reader, history, has_run) if has_origin else None,
     )
     return settings, manifest

@@ -11,6 +11,7 @@ import msgspec
 from exactring.audit.backup_settings import find_backup_settings
 from exactring.audit.dataset_check import check_dataset
 from exactring.audit.lineage import collect_lineage
+from exactring.audit.repeated_load import load_confirmed_job
 from exactring.audit.verify import check_bundle
 from exactring.audit.warm_start import read_warm_start, resolve_warm_start
 from exactring.cluster.coordinator.job_inputs import restore_run_settings
@@ -23,7 +24,7 @@ from exactring.datasets.manifest import hash_manifest, read_manifest
 from exactring.datasets.package import Package, SidecarError, decode_package, read_dataset_package
 from exactring.datasets.remote_dataset import read_records_version
 from exactring.datasets.stored_exclusions import StoredExclusion, StoredExclusions
-from exactring.errors import InputError, MismatchError
+from exactring.errors import ExactringError, InputError, MismatchError
 from exactring.ingest.training_counts import count_training_records
 from exactring.job.hashes import hash_job, hash_job_settings
 from exactring.job.job_file import parse_job_file
@@ -118,6 +119,7 @@ def load_run_settings(
         lineage=bundle.read_lineage(),
         package=bundle.read_package() if job.data.dataset_hash else None,
         origin=_find_origin(bundle, from_step, keeps_archives=replay_from_step is None),
+        loaded_job_hash=bundle.summary.job_hash,
     )
     if replay_from_step is None:
         return settings
@@ -151,7 +153,9 @@ def _load_job_file_settings(
             if restored and (error := _find_store_error(location, declared.warm_start)):
                 _logger.warning("the job is that of the last start, because %s", error)
                 return restored
-    job, paths, exclusions = _load_job_file(path, dataset)
+    job_hash, (job, paths, exclusions) = load_confirmed_job(
+        partial(_load_job_file, path, dataset), _list_stored_job_hashes(run_directory)
+    )
     lineage = collect_lineage(job, paths, exclusions)
     return RunSettings(
         job=job,
@@ -161,7 +165,17 @@ def _load_job_file_settings(
         excluded_values=encode_job_values(exclusions, paths.dataset),
         package=_choose_package(job, paths.dataset, run_directory),
         job_file_hash=job_file_hash,
+        loaded_job_hash=job_hash,
     )
+
+
+def _list_stored_job_hashes(run_directory: Path) -> set[str]:
+    hashes: set[str] = set()
+    for directory in _list_coordinator_directories(run_directory):
+        with suppress(OSError, ExactringError):
+            record = HistoryStore(directory).read_published_record()
+            hashes.update(record.job_hashes if record else ())
+    return hashes
 
 
 def _choose_package(job: Job, dataset: Path | None, run_directory: Path) -> Package | None:

@@ -19,6 +19,7 @@ from exactring.cluster.consensus.quorum import (
     ROLLBACK_TOLERANT_MEMBER_COUNT,
     count_read_quorum,
 )
+from exactring.cluster.logged_failure import find_logged_failure
 from exactring.cluster.status import Status
 from exactring.cluster.validation_log import add_logged_results
 from exactring.compat.run_packages import RecordConverter
@@ -120,7 +121,12 @@ class DirectoryReader:
                 return client.read_status()
         if self._expects_coordinator():
             return Status(state="starting", reason="the coordinator does not answer yet")
-        return self.read_stored_status()
+        status = self.read_stored_status()
+        with suppress(OSError):
+            if status.state == "stopped" and (failure := find_logged_failure(self.read_events())):
+                reason, exit_code = failure.message, failure.exit_code
+                return replace(status, state="failed", reason=reason, exit_code=exit_code)
+        return status
 
     def read_stored_status(self) -> Status:
         stored = self._read_stored_history(is_head_only=True)

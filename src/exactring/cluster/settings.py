@@ -114,6 +114,8 @@ class RunSettings:
     is_restored: bool = False  # from the run directory, because the object store is down
     # If it is restored instead of read from a backup: the step that the machines' run must have.
     required_step: int | None = None
+    # From a second load of job, or from its bundle or backup. The coordinator compares them.
+    loaded_job_hash: str | None = None
 
     def hash_settings(self) -> str:
         """Return what a coordinator without a history recognizes its run's directories by."""

@@ -200,6 +200,14 @@ class Log:
 
 
 @dataclass(frozen=True)
+class PrepareSavedEvent:
+    """Keep the fields of the next `saved` event, in case the term ends after the publication."""
+
+    chain_hash: str
+    fields: dict[str, object]
+
+
+@dataclass(frozen=True)
 class Resign:
     """End the term and stand for election again."""
 
@@ -216,5 +224,6 @@ Action = (
     | CheckLease
     | AnswerRead
     | Log
+    | PrepareSavedEvent
     | Resign
 )

@@ -133,6 +133,12 @@ class Leader:
         return None if at_unix_s is None else RelayedStop(at_unix_s, epoch)
 
     @property
+    def awaits_second_zone(self) -> bool:
+        """The current save needs a joiner, whose prefetch may take long."""
+        generation = self._state.recovery.generation if self._state.recovery else None
+        return generation is not None and generation.saves.awaits_second_zone
+
+    @property
     def external_checkpoints(self) -> ExternalCheckpoints:
         return self._context.external_checkpoints
 
@@ -527,7 +533,8 @@ class Leader:
         logged_state, logged_reason = self._logged_state
         if state != logged_state or (state == "paused" and reason != logged_reason):
             self._logged_state = state, reason
-            self._context.log("state_changed", state=state, reason=reason)
+            fields = {"exit_code": self._state.exit_code} if state == "failed" else {}
+            self._context.log("state_changed", state=state, reason=reason, **fields)
         # After a SIGTERM or a refused job file, the workers wait for another coordinator.
         self.is_done = state in FINAL_STATES and self._is_idle() and not self._awaits_handover()
         if self.is_done and self._state.publisher:

@@ -43,3 +43,9 @@ def compute_files_checksum(run: RunSettings) -> list[int]:
     """Cover the blobs that the coordinator loaded at its start, which no term reloads."""
     blobs = run.lineage, run.excluded_values, *run.paths.bitmaps.values()
     return [*map(zlib.crc32, blobs), _compute_checksum(run.package)]
+
+
+def compute_options_checksum(run: RunSettings) -> int:
+    """Cover the small settings that every term reads, from which all timeouts derive."""
+    values = run.options, run.expected_machines, run.required_step, run.replay_id
+    return zlib.crc32(ascii(values).encode())

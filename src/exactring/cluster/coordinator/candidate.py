@@ -14,7 +14,7 @@ import msgspec
 
 from exactring.cluster.control.events import MachinesOverdue, Term
 from exactring.cluster.control.leader import Leader
-from exactring.cluster.control.memory_checks import compute_files_checksum
+from exactring.cluster.control.memory_checks import compute_files_checksum, compute_options_checksum
 from exactring.cluster.coordinator.blobs import CoordinatorBlobs
 from exactring.cluster.coordinator.command_log import CommandLog
 from exactring.cluster.coordinator.driver import LeaderDriver, compute_disk_timeout_s
@@ -37,6 +37,7 @@ from exactring.cluster.settings import CoordinatorSettings
 from exactring.cluster.store.backend import StoreError
 from exactring.cluster.store.election import POLL_INTERVAL_S
 from exactring.errors import ExactringError
+from exactring.job.hashes import hash_job
 from exactring.job.spec import Job
 from exactring.storage.commit_record import CommitRecord, History
 
@@ -59,6 +60,7 @@ class Candidate:
         *,
         forwarder: Forwarder,
     ) -> None:
+        self._options_checksum = compute_options_checksum(settings.run)
         self.problem: str | None = None  # why the last poll or the start of a term failed
         self.has_polled = asyncio.Event()
         self.waiting_workers = WaitingWorkers(storage, settings.run.options.failure_timeout_s)
@@ -83,6 +85,8 @@ class Candidate:
         self._has_published = False  # in any term of this process
         self._job_content = msgspec.json.encode(settings.run.job)
         self._job_checksum = zlib.crc32(self._job_content)
+        if settings.run.loaded_job_hash not in (None, hash_job(settings.run.job)):
+            raise DamagedProcessError("the job changed in memory after it was loaded")
         self._files_checksum = compute_files_checksum(settings.run)
         self._write_problem: str | None = None  # of the last term that has ended
 
@@ -141,6 +145,8 @@ class Candidate:
             self._count_crashes(self._driver)
             await self._resign()
         self.internal_errors.check_counts()
+        if compute_options_checksum(self._settings.run) != self._options_checksum:
+            raise DamagedProcessError("the options changed in memory; restart the coordinator")
         try:
             may_lead = time.monotonic() >= self._may_lead_at_s
             # It must lead to resume the job, so that its job file and options apply.

@@ -15,6 +15,7 @@ from exactring.cluster.control import events
 from exactring.cluster.control.leader import Leader
 from exactring.cluster.coordinator.backups import BackupScheduler
 from exactring.cluster.coordinator.blobs import CoordinatorBlobs
+from exactring.cluster.coordinator.decoder_check import DecoderCheck
 from exactring.cluster.coordinator.done_delivery import DoneDelivery
 from exactring.cluster.coordinator.ledger_check import LedgerCheck
 from exactring.cluster.coordinator.publication_watchdog import PublicationWatchdog
@@ -86,6 +87,8 @@ class LeaderDriver:
         defers_done = any((settings.store_url, settings.output, settings.run.validation_inputs))
         self._deferred_done: dict[int, Done] | None = {} if defers_done else None
         self._watchdog = PublicationWatchdog(self._failure_timeout_s)
+        self._decoder_check = DecoderCheck()
+        self._may_lack_saved_event = True
         self._ticker = asyncio.create_task(self._send_ticks())
         self._disk_tasks: set[asyncio.Task[None]] = set()
         self.done_delivery = DoneDelivery(self._failure_timeout_s, self._send_message)
@@ -123,6 +126,8 @@ class LeaderDriver:
             actions = self.leader.handle(event, time.monotonic())
             for action in actions:
                 self._perform_action(action, frames)
+            if isinstance(event, events.Recorded):
+                self._append_pending_event()
         except CorruptionError as error:
             self._abort_term(str(error))
         except Exception as error:
@@ -168,7 +173,9 @@ class LeaderDriver:
 
     async def serve_worker(self, request: web.Request) -> web.WebSocketResponse:
         connection_id = next(self._ids)
-        connection = WorkerConnection(HELLO_TIMEOUT_FACTOR * self._failure_timeout_s)
+        connection = WorkerConnection(
+            HELLO_TIMEOUT_FACTOR * self._failure_timeout_s, self._decoder_check
+        )
         self._connections[connection_id] = connection
         try:
             return await connection.serve(request, partial(self._deliver, connection_id))
@@ -255,10 +262,20 @@ class LeaderDriver:
                     del self._reads[request_id]
             case events.Log(event, fields):
                 self._event_log.append(event, fields)
+            case events.PrepareSavedEvent(chain_hash, fields):
+                self._append_pending_event()
+                self._event_log.prepare_saved_event(chain_hash, fields)
             case events.Resign(reason):
                 self.end_term(reason)
             case _:
                 assert_never(action)
+
+    def _append_pending_event(self) -> None:
+        """Only once, before this term's own saves replace the event of an earlier term."""
+        published, is_due = self.leader.published, self._may_lack_saved_event
+        self._may_lack_saved_event = False
+        if is_due and published:
+            self._event_log.append_pending_event(published.entries[-1].chain_hash)
 
     def _start_write(
         self,
@@ -337,7 +354,9 @@ class LeaderDriver:
     def _check_publication(self) -> None:
         publisher, published = self.leader.publisher, self.leader.published
         lacks_voters = publisher is None or publisher.is_blocked
-        self._watchdog.add_interval(events.TICK_INTERVAL_S, lacks_voters)
+        self._watchdog.add_interval(
+            events.TICK_INTERVAL_S, lacks_voters or self.leader.awaits_second_zone
+        )
         entry_count = len(published.entries) if published else 0
         disk_timeout_s = compute_disk_timeout_s(self._failure_timeout_s, entry_count)
         if (stall_s := self._watchdog.stall_s) > PUBLICATION_TIMEOUT_FACTOR * disk_timeout_s:

@@ -52,7 +52,7 @@ def store_job_inputs(run: RunSettings, store: BlobStore) -> None:
     paths = run.paths
     job = _ResolvedJob(
         run.job,
-        hash_job(run.job),
+        run.loaded_job_hash or hash_job(run.job),
         str(paths.dataset) if paths.dataset else None,
         str(paths.warm_start) if paths.warm_start else None,
         paths.row_maps,
@@ -89,6 +89,7 @@ def restore_run_settings(
         excluded_values=blobs[stored.values_hash],
         package=decode_package(package) if (package := blobs[stored.package_hash]) else None,
         is_restored=True,
+        loaded_job_hash=stored.job_hash,
         required_step=stored.resumed_step,
     )
 

@@ -14,6 +14,7 @@ from typing import Any, TypeVar
 import msgspec
 
 from exactring.cluster.control.commands import Commands
+from exactring.cluster.coordinator.pending_event import PendingEvent
 from exactring.cluster.rate_limit import RateLimiter
 from exactring.cluster.status import Status
 from exactring.cluster.store.backend import StoreError
@@ -217,7 +218,7 @@ class EventLog:
         self.result_lines: tuple[bytes, ...] = ()
         self._unsynced_lines: set[bytes] = set()  # results whose write has failed
         self._has_renamed_file = False
-        self._directory = directory
+        self._directory, self._pending = directory, PendingEvent(directory)
         self._thread = ThreadPoolExecutor(1, "events")
         self._is_tail_complete = False
         self._limiter = RateLimiter(BURST_EVENT_COUNT, EVENTS_PER_SECOND)
@@ -231,7 +232,22 @@ class EventLog:
         fields = fields | added_fields
         _logger.log(logging.DEBUG if is_routine else logging.INFO, event, extra={"fields": fields})
         line = msgspec.json.encode({"time": time.time(), "event": event} | fields, enc_hook=str)
+        if is_routine:
+            self._thread.submit(self._pending.delete_event)
         self._thread.submit(self._write_line, line + b"\n", not is_routine)
+
+    def prepare_saved_event(self, chain_hash: str, fields: dict[str, object]) -> None:
+        self._thread.submit(self._pending.write_event, chain_hash, fields)
+
+    def append_pending_event(self, head_chain_hash: str) -> None:
+        """Call it at a term's first publication. An earlier term may not have logged that save."""
+
+        def append_event() -> None:
+            if fields := self._pending.take_fields(head_chain_hash):
+                line = msgspec.json.encode({"time": time.time(), "event": "saved"} | fields)
+                self._write_line(line + b"\n", False)
+
+        self._thread.submit(append_event)
 
     def append_result(self, fields: dict[str, object]) -> None:
         self.event_counts[VALIDATION_EVENT] += 1

@@ -7,6 +7,7 @@ from contextlib import suppress
 
 from aiohttp import WSMsgType, web
 
+from exactring.cluster.coordinator.decoder_check import DecoderCheck
 from exactring.cluster.network.fragments import FRAGMENT_BYTES, SUBPROTOCOL, MessageFraming
 from exactring.cluster.protocol import (
     MAX_MESSAGE_BYTES,
@@ -24,7 +25,8 @@ _logger = logging.getLogger(__name__)
 class WorkerConnection:
     """send and close never block, so a worker that does not read delays no other."""
 
-    def __init__(self, timeout_s: float) -> None:
+    def __init__(self, timeout_s: float, decoder_check: DecoderCheck | None = None) -> None:
+        self._decoder_check = decoder_check
         self._timeout_s = timeout_s  # for the first message, and for the last ones after close
         self._frames: asyncio.Queue[bytes | LedgerPage | None] = asyncio.Queue()
         self._is_closing = asyncio.Event()
@@ -75,7 +77,7 @@ class WorkerConnection:
             while frame.type == WSMsgType.BINARY:
                 if not self._is_closing.is_set():
                     content = framing.receive_frame(frame.data)
-                    deliver(_PARTIAL_MESSAGE if content is None else decode_worker_message(content))
+                    deliver(_PARTIAL_MESSAGE if content is None else self._decode_message(content))
                 await _yield_after_large_frame(frame.data)
                 frame = await socket.receive()
         except (OSError, *DECODE_ERRORS) as error:
@@ -84,6 +86,14 @@ class WorkerConnection:
             if not self._is_closing.is_set():
                 self.close()
                 deliver(None)
+
+    def _decode_message(self, content: bytes | bytearray) -> WorkerMessage:
+        try:
+            return decode_worker_message(content)
+        except DECODE_ERRORS:
+            if self._decoder_check:
+                self._decoder_check.check_message(bytes(content))
+            raise
 
     async def _write_frames(self, socket: web.WebSocketResponse) -> None:
         framing = MessageFraming(socket.ws_protocol)

@@ -20,6 +20,7 @@ from exactring.cluster.control.commit.publisher import Publisher
 from exactring.cluster.control.context import Context
 from exactring.cluster.control.copies.placement import MIN_HOLDER_COUNT
 from exactring.cluster.control.copies.zones import Domain, has_shared_domain, map_failure_domains
+from exactring.cluster.control.events import PrepareSavedEvent
 from exactring.cluster.control.roster import Worker
 from exactring.cluster.protocol import Saved
 from exactring.cluster.settings import ReplayedBundle
@@ -180,14 +181,16 @@ class SaveCollector:
         )
         for worker in self._workers:
             self._context.send(worker.connection_id, message)
-        self._context.log(
-            "saved",
-            step=first.step,
-            step_durations_s=self._collect_durations(save),
-            sent_byte_count=sum(saved.sent_byte_count for saved in save.reports.values()),
-        )
+        self._context.log("saved", **self._describe_save(save))
         self._context.timed_step = first.step
         return first
+
+    def _describe_save(self, save: _Save) -> dict[str, object]:
+        return {
+            "step": save.reports[0].step,
+            "step_durations_s": self._collect_durations(save),
+            "sent_byte_count": sum(saved.sent_byte_count for saved in save.reports.values()),
+        }
 
     def _collect_durations(self, save: _Save) -> list[float]:
         """Return those of the steps after timed_step, each from the lowest rank that has it."""
@@ -245,6 +248,7 @@ class SaveCollector:
         if _contradicts_bundle(context.run.replayed_bundle, step, save.manifest):
             self._context.fail(MismatchError.exit_code, describe_differing_moments(step))
             return
+        context.actions.append(PrepareSavedEvent(saved.chain_hash, self._describe_save(save)))
         publisher.add_save(self._ledger.entries, step, save.manifest, is_archive)
         if saved.overflow:
             publisher.update_record(failure=Failure(OverflowRefusal.exit_code, saved.overflow))

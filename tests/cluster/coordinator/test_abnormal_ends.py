@@ -1,4 +1,4 @@
-"""Expected failures of the coordinator. The README's known issues describe them."""
+"""A coordinator with damaged options, and what its directory says after its end."""
 
 import signal
 import subprocess
@@ -33,17 +33,11 @@ Candidate.__init__ = initialize_and_flip
 """
 
 
-def expect_failure(reason, is_strict=True):
-    return pytest.mark.xfail(reason=reason, raises=AssertionError, strict=is_strict)
-
-
 def require_exit_code(process, expected):
-    """A failed set-up must not count as the expected failure."""
     if (exit_code := process.wait(COMMAND_TIMEOUT_S)) != expected:
         raise RuntimeError(f"{exit_code=}, {expected=}")
 
 
-@expect_failure("nothing checks the leader's options, and a paused job is not watched")
 def test_a_flipped_bit_in_the_coordinator_does_not_stall_the_job(tmp_path, monkeypatch):
     job, options = write_job_file(tmp_path / "job.toml"), ("--failure-timeout", 1)
     with ExitStack() as stack:
@@ -59,7 +53,6 @@ def test_a_flipped_bit_in_the_coordinator_does_not_stall_the_job(tmp_path, monke
         assert coordinator.returncode is not None  # it has finished, or exited for a restart
 
 
-@expect_failure("the failure is not stored, so that the job resumes with repaired data")
 def test_a_reader_sees_that_altered_data_has_failed_the_job(tmp_path):
     prepare_customers(tmp_path, "dataset", 100)
     job = write_customer_job(tmp_path / "job.toml")
@@ -72,11 +65,7 @@ def test_a_reader_sees_that_altered_data_has_failed_the_job(tmp_path):
     assert run_json_command("status", tmp_path / "run")["state"] == "failed"
 
 
-# The record before the kill may be one without a new step.
-LOST_EVENT_MARK = expect_failure("the event follows the record", is_strict=False)
-
-
-@pytest.mark.parametrize("is_killed", [False, pytest.param(True, marks=LOST_EVENT_MARK)])
+@pytest.mark.parametrize("is_killed", [False, True])
 def test_each_published_archive_has_a_saved_event(tmp_path, monkeypatch, is_killed):
     arguments = write_job_file(tmp_path / "job.toml"), tmp_path / "run"
     arguments += "--archive-interval", 1, "--exit-when-done"
