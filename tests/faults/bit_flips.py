@@ -200,9 +200,9 @@ class InjectedRun:
         status = json.loads(
             run_command(*PRODUCT, "status", self._directory / "run", "--json").stdout
         )
-        raise RunEndedError(
-            None if get_hashes(status) == self._expected_hashes[-1] else "wrong hash"
-        )
+        if get_hashes(status) != self._expected_hashes[status["saved_step"]]:
+            raise RunEndedError("wrong hash")
+        raise RunEndedError(None if status["state"] == "finished" else "stopped early")
 
     def _read_cluster_file(self):
         return json.loads((self._directory / "run" / "cluster.json").read_bytes())
