@@ -27,6 +27,7 @@ from exactring.cluster.launch.local_cluster import (
     plan_machines,
 )
 from exactring.cluster.launch.machine_programs import load_kernels, lock_data_directory, run_worker
+from exactring.cluster.launch.module_check import ModuleCheck
 from exactring.cluster.logs import configure_logging
 from exactring.cluster.machine.paused_workers import PauseMonitor
 from exactring.cluster.machine.supervisor import Program, select_worker_settings
@@ -92,7 +93,7 @@ class Launcher:
         DirectoryLock(self._coordinator_directory, PREDECESSOR_TIMEOUT_S).close()
         fill_kernel_cache([WORKER_MODULE])
         load_kernels()
-        self._worker_main = worker_main
+        self._worker_main, self._module_check = worker_main, ModuleCheck()
 
     def run(self) -> None:
         group = ProcessGroup(self._descriptions)
@@ -124,6 +125,8 @@ class Launcher:
                     raise ExactringError(f"{child.name} fails at every start")
                 if exit_code != 0 or not is_stopping:
                     group.schedule_restart(child, exit_code)
+            if exits and not is_stopping:
+                self._module_check.verify_modules()
             if group.start_due_children() or exits:
                 self._write_cluster_info()
 
