@@ -159,6 +159,21 @@ saves.SaveCollector._count_copies = lose_report
     assert exit_code == 0 and "a complete save was not published" in log
 
 
+def test_a_leader_whose_publication_misses_one_worker_ends_its_term(tmp_path):
+    defect = """
+from exactring.cluster import protocol
+from exactring.cluster.control.context import Context
+send, publications = Context.send, []
+def lose_first_publication(self, connection_id, message):
+    publications.extend([message] * isinstance(message, protocol.Published))
+    if not (isinstance(message, protocol.Published) and len(publications) == 1):
+        send(self, connection_id, message)
+Context.send = lose_first_publication
+"""
+    exit_code, log = run_damaged_coordinator(tmp_path, defect)
+    assert exit_code == 0 and "a complete save was not published" in log
+
+
 def test_a_coordinator_whose_decoder_refuses_valid_messages_exits(tmp_path):
     defect = """
 import msgspec

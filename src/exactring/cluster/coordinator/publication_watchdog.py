@@ -41,7 +41,10 @@ class PublicationWatchdog:
     def add_interval(self, interval_s: float, lacks_machines: bool) -> None:
         """Intervals are added up, so a suspension of the coordinator counts as only one."""
         heartbeats = self._heartbeats.values()
-        is_awaited = {item.awaits_publication for item in heartbeats if item.activity != "idle"}
+        active = [item for item in heartbeats if item.activity != "idle"]
+        # One suffices: a worker that has missed a publication prevents all later saves.
+        is_awaited = any(item.awaits_publication for item in active)
+        is_awaited &= not any(item.has_unwritten_save for item in active)
         waits_for_disk = any(item.disk_stall_s > self._failure_timeout_s for item in heartbeats)
-        is_stalled = is_awaited == {True} and not (lacks_machines or waits_for_disk)
+        is_stalled = is_awaited and not (lacks_machines or waits_for_disk)
         self.stall_s = self.stall_s + interval_s if is_stalled else 0.0

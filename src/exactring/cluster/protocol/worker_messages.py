@@ -79,6 +79,7 @@ class Heartbeat(Message, frozen=True, omit_defaults=True):
     awaits_publication: bool = False  # of a save that it has reported as durable
     store_problem: str | None = None  # why it cannot read the object store, although a peer can
     usage: TimeUsage | None = None
+    has_unwritten_save: bool = False  # that is not published
     probe_stall_s: Duration = 0.0  # of the write that Welcome.probes_disk has started
 
 

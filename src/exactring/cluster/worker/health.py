@@ -100,6 +100,7 @@ class HealthMeter:
             lacks_descriptors=lacks_descriptors(),
             page_error=prefetcher.page_error if prefetcher else None,
             awaits_publication=generation is not None and generation.saver.awaits_publication,
+            has_unwritten_save=generation is not None and generation.saver.has_unwritten_save,
             store_problem=prefetcher.store_problem if prefetcher else None,
             usage=self._measure_usage(executor, duration_s),
             probe_stall_s=self._disk_probe.measure_stall_s() if self._disk_probe else 0.0,

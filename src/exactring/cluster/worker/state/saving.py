@@ -89,7 +89,13 @@ class Saver:
     def awaits_publication(self) -> bool:
         """This worker has done its part of the last save."""
         snapshot = self._snapshot
-        return snapshot is not None and snapshot.is_durable and not snapshot.is_published
+        is_waiting = snapshot is not None and snapshot.is_durable and not snapshot.is_published
+        return is_waiting and not self._cancellation.is_cancelled
+
+    @property
+    def has_unwritten_save(self) -> bool:
+        """The last save's publication may wait for this worker."""
+        return not (self._is_published.is_set() or self.awaits_publication)
 
     def get_save_flags(self) -> SaveFlags:
         elapsed_s, flags = time.monotonic() - self.started_at_s, SaveFlags(0)
