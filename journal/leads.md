@@ -18,7 +18,7 @@ load than cores, so their durations are upper bounds. A link names the bug's own
 | `stop` on a worker's directory | [Fixed](bugs/new-stop-on-worker-directory-blocks.md) |
 | A second `stop` | [Fixed](bugs/new-second-stop-forgotten.md) |
 | A finished job's `machine_count` | Reproduced: it stayed 4 after two machines had left and three had joined. It is that of the last generation, which the manual now says. A live count would make the final status depend on which workers have exited. |
-| With altered data, no reader sees `failed` | Reproduced, and left: the coordinator exits with 2 and names the file, which is the documented end. The failure is not stored, so that repaired data resumes. The [Slurm script](bugs/new-slurm-exit-code.md) passes the code on. |
+| With altered data, no reader sees `failed` | Reproduced: the coordinator exits with 2 and names the file, which is the documented end. The failure is not stored, so that repaired data resumes. `status` [now reads it from the event log](bugs/KB53-failure-and-event-not-stored.md). The [Slurm script](bugs/new-slurm-exit-code.md) passes the code on. |
 | A clone with several workers splits its chunks | Not reproduced since [its neighbour's fix](bugs/6.24-cloned-disk.md): in three simultaneous starts with killed workers, only one disk got new chunks. |
 | Interval reports have no version | [Fixed](bugs/new-interval-reports-lack-version.md) |
 | A machine confirms its own mismatch | Fixed [after a restart](bugs/new-machine-confirms-own-mismatch.md) and [on one host](bugs/new-replay-confirms-own-flipped-bit.md) |

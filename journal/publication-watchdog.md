@@ -34,3 +34,5 @@ Whether it ends the six unexplained stalls is not known: they occurred about onc
 
 The watchdog counted every message but two as progress. Since suspicion, a worker that waits for a publication sends `Stalled`, and answers the leader's ping with `Pong`, so the watchdog never expired.
 `test_a_leader_that_loses_a_save_ends_its_term_and_then_its_process` found it. Both messages are now exempt, as any further periodic message must be.
+
+The repair's listings then [disabled it again](bugs/KB29-damaged-coordinator-stalls.md). So it now lists the messages that do count, and one waiting worker suffices if no other is still writing.

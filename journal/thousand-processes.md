@@ -60,7 +60,7 @@ No run fell into a cycle, and no healthy machine was suspected. Among 1,000 mach
 
 - After all machines were killed, 13 were quarantined for 10 s as "its training thread is blocked". The rule is less than 1% of a core for 2T, and 1,000 starting workers shared 13 cores.
   Counting the time in the run queue as work would avoid it. But then a thread that polls a lock on a busy host would look healthy, so the rule stays.
-  A thread at idle priority beside a busy one reproduces it: it was runnable in all six samples, got 0.3% of a core, and counted as blocked for all 12 s. One such machine among healthy ones also should be left out. It is a known issue.
+  A thread at idle priority beside a busy one reproduces it: it was runnable in all six samples, got 0.3% of a core, and counted as blocked for all 12 s. One such machine among healthy ones also should be left out. It was [fixed later](bugs/new-starved-processes.md).
 - A restarted machine was lost during its probation, while all others opened their next links.
 
 ## The restarted coordinator
@@ -72,7 +72,7 @@ The first guess was that the machine lost in its probation was missing. But 250 
 A fourth was inspected while it lasted: 22 machines stayed the only connected ones for 40 s, the accept queue held 289 connections, and 119 connections had already been given up by their workers. The coordinator got 8% of a core, in spite of the workers' lower priority.
 
 So this is the collapse of [voters.md](voters.md) again: an attempt that gives up in the queue still costs a handshake. The connect timeout allows 10 ms for each worker, and a coordinator this starved needs several times that.
-It is a known issue. It delays publication only, and was seen only with more than 40 machines on a core.
+It was [fixed later](bugs/new-starved-processes.md). It delays publication only, and was seen only with more than 40 machines on a core.
 
 Two fixes were tried on the workers' real dialer, against a server with the coordinator's TLS context and accept batch that sleeps in each handshake. These are the seconds until all 100 workers were connected, with T = 1 s, in three runs on a busy host:
 

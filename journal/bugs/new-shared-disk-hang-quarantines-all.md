@@ -18,4 +18,4 @@
 **Tests.** `tests/simulation/test_shared_disk_hangs.py`.
 With real workers and a blocked `fsync` on 2 of 2, 3 of 3 and 3 of 5 machines, nobody was quarantined (one run each).
 
-**Limit.** A hang shows only in an operation. If one machine alone has one under way for T, it is quarantined before the others show theirs.
+**Limit.** A hang shows only in an operation. If one machine alone has one under way for T, it was quarantined before the others showed theirs. [Probes](KB52-idle-disks-hide-shared-hang.md) ended that.

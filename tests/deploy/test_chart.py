@@ -98,7 +98,7 @@ def test_long_release_name_is_refused():
 
 @requires_helm
 def test_the_liveness_probe_begins_only_after_the_first_healthy_answer():
-    """The coordinator's port is open while it copies its inputs, which may take 30 minutes."""
+    """The coordinator may take 30 minutes to copy its inputs."""
     [container] = get_pod_spec(render_objects({})["Job", "week-coordinator-1"])["containers"]
     startup, liveness = container["startupProbe"], container["livenessProbe"]
     assert startup.get("exec") == liveness["exec"]

@@ -82,7 +82,7 @@ spec:
             {{- end }}
           ports:
             - {name: coordinator, containerPort: 7400}
-          # The port opens before the job's inputs are copied. An httpGet probe has no certificate.
+          # Copying the job's inputs may take long. An httpGet probe has no certificate.
           startupProbe:
             exec: &health
               command: [python, /run/exactring/files/check_health.py, "7400", /run/exactring/credentials]

@@ -100,11 +100,14 @@ def open_coordinator(
         raise InputError(f"{directory} is a run directory of `train`, not of `coordinator`")
     raise_open_file_limit()
     with ExitStack() as stack:
-        listener = stack.enter_context(listener or open_listener(settings.host, settings.port))
+        if listener is None:
+            open_listener(settings.host, settings.port).close()  # refuse a wrong address at once
         with reclassify_disk_faults():
             lock = stack.enter_context(closing(DirectoryLock(directory)))
             store_job_inputs(settings.run, settings.blob_store)
         check_backup_path(settings.run)
+        # Only now, because a probe may take an open port for the end of the start.
+        listener = stack.enter_context(listener or open_listener(settings.host, settings.port))
         host = advertised_host or choose_advertised_host(settings.host)
         url = format_url(host, listener.getsockname()[1], credentials is not None)
         process = ProcessInfo("coordinator", os.getpid(), None, str(directory))
