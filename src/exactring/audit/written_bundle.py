@@ -18,4 +18,5 @@ def resume_written_bundle(run: RunSettings, bundle: Bundle) -> RunSettings:
     if hash_job(run.job) != bundle.summary.job_hash:  # the run was edited after it was resumed
         paths = JobPaths(run.paths.dataset, bitmap_directory=bundle.directory / PREPROCESSING_NAME)
         run = dataclasses.replace(run, job=bundle.job, paths=paths, lineage=bundle.read_lineage())
+        run = dataclasses.replace(run, loaded_job_hash=bundle.summary.job_hash)
     return dataclasses.replace(run, origin=origin, expected_ledger=entries, required_step=None)
