@@ -427,9 +427,8 @@ class Roster:
         disks is quarantined, so that a stop or an exit does not wait for them.
         """
         context = self._context
-        heartbeats = (worker.heartbeat for worker in self.workers.values())
-        self.heartbeats.probes_disks = any(map(self.disk_stalls.needs_probes, heartbeats))
         self.heartbeats.send_due(self.workers)
+        self.heartbeats.probes_disks = False
         for worker in self.workers.values() if unobserved_s else ():
             worker.heard_at_s = min(worker.heard_at_s + unobserved_s, context.now_s)
         heard_at_s = [worker.heard_at_s for worker in self.workers.values()]
@@ -440,9 +439,11 @@ class Roster:
         for worker in self.workers.values():
             if worker.heard_at_s < oldest_s:
                 silent_workers.append(worker)
-            elif (stall_s := self.disk_stalls.measure_stall_s(worker.heartbeat)) > suspect_stall_s:
-                key = worker.hello.machine
-                stalls_s[key] = max(stall_s, stalls_s.get(key, 0.0))
+            elif (heartbeat := worker.heartbeat).disk_stall_s or heartbeat.probe_stall_s:
+                self.heartbeats.probes_disks |= self.disk_stalls.needs_probes(heartbeat)
+                if (stall_s := self.disk_stalls.measure_stall_s(heartbeat)) > suspect_stall_s:
+                    key = worker.hello.machine
+                    stalls_s[key] = max(stall_s, stalls_s.get(key, 0.0))
         machines = self.machines.values() if stalls_s and not is_ending else ()
         # A disk that is already quarantined must not make the next single hang a majority.
         counted = (m for m in machines if not (m.id in stalls_s and self.find_quarantine(m)))
