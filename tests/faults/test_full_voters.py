@@ -19,8 +19,9 @@ def write_until_full(path):
             assert raised.value.errno == errno.ENOSPC
 
 
+@pytest.mark.parametrize("leaving_count", [1, 3])
 @pytest.mark.parametrize("is_stopped", [False, True])
-def test_voters_with_full_disks_hand_over_to_new_machines(start_cluster, is_stopped):
+def test_voters_with_full_disks_hand_over_to_new_machines(start_cluster, is_stopped, leaving_count):
     cluster = start_cluster(machine_count=3, is_isolated=True, mounts_disks=True)
     voters = list(cluster.machines)
     if is_stopped:
@@ -36,10 +37,11 @@ def test_voters_with_full_disks_hand_over_to_new_machines(start_cluster, is_stop
     wait_until(fill_disks)
     cluster.start_hosts("machine-3", "machine-4", "machine-5")
     wait_until(lambda: len({e["machine"] for e in list_events(cluster, "quarantined")}) >= 2)
-    for voter in voters:
+    leaving = voters[:leaving_count]
+    for voter in leaving:
         cluster.processes[voter].leader.terminate()
-    assert [cluster.processes.pop(voter).wait_for_exit() for voter in voters] == [0, 0, 0]
-    cluster.machines = cluster.machines[3:]
+    assert {cluster.processes.pop(voter).wait_for_exit() for voter in leaving} == {0}
+    cluster.machines = cluster.machines[leaving_count:]
     step = cluster.find_highest_step()
     cluster.kill_hosts("coordinator-0")
     cluster.start_hosts("coordinator-0")

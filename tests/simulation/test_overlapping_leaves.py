@@ -200,16 +200,19 @@ def test_leader_that_gets_sigterm_moves_the_votes_before_it_exits(is_stopped):
     assert leader.is_done and not set(names) & set(list_voters(world))
 
 
+@pytest.mark.parametrize("leaving_count", [1, 3])
 @pytest.mark.parametrize("has_reserved_space", [False, True])
-def test_quarantined_voters_with_full_disks_hand_over_to_new_machines(has_reserved_space):
+def test_quarantined_voters_with_full_disks_hand_over_to_new_machines(
+    has_reserved_space, leaving_count
+):
     world = create_stopped_world(3, timeout_s=5.0)
     world.full_disks.update(names := list(world.workers))
     new_names = [world.add_machine() for _ in names]
     run_for(world, 200)  # so that the quarantines outlast the leaves
     if has_reserved_space:
         world.full_disks.clear()
-    terminate_machines(world, names, notice_s=60)
-    assert set(list_exit_codes(world, names)) == {0 if has_reserved_space else 6}
+    terminate_machines(world, leaving_names := names[:leaving_count], notice_s=60)
+    assert set(list_exit_codes(world, leaving_names)) == {0 if has_reserved_space else 6}
     assert set(list_voters(world)) == set(new_names if has_reserved_space else names)
 
 

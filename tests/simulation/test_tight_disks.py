@@ -99,7 +99,7 @@ def test_disks_with_room_for_one_spare_save_replace_it(machine_count):
 
 
 @pytest.mark.parametrize(
-    ("machine_count", "replicas", "max_exposed_share"), [(4, 3, 0.1), (7, 2, 0.1), (20, 3, 0.25)]
+    ("machine_count", "replicas", "max_exposed_share"), [(4, 3, 0.1), (7, 2, 0.1), (20, 3, 0.1)]
 )
 @pytest.mark.usefixtures("many_chunks")
 def test_disks_without_room_for_three_saves_have_a_spare_save(
@@ -132,9 +132,9 @@ def test_loss_of_all_holders_with_low_free_space_recomputes_one_interval():
     DiskCapacity(world, 2.99)
     run_until_step(world, 250)
     destroy_machines(world, list_holders(world))
-    world.free_byte_counts = {}  # the remaining disks need room for their larger shares
     run_until_event(world, "training_resumed")
     assert get_start_step(world) > 100
+    run_until_step(world, 300)  # DiskCapacity asserts that no disk is full
 
 
 @pytest.mark.parametrize("machine_count", [4, 20])

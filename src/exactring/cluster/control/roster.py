@@ -1,7 +1,7 @@
 """The connected workers and their machines: admission, heartbeats, requests and usability."""
 
 import math
-from collections import deque
+from collections import Counter, deque
 from collections.abc import Container, Iterable, Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple
@@ -35,7 +35,7 @@ LEDGER_COPY_IN_TIMEOUTS = 12
 MAX_KEPT_USAGE_COUNT = 8
 # These findings only cost time. With broken links, keeping a zone could stop all training.
 KINDS_KEPT_FOR_ZONES = "flapping", "slow"
-# A leaving machine with such a quarantine may store records in the space that it has reserved.
+# During a leave, a former voter with such a quarantine stores records in its reserved space.
 FULL_DISK_REASON_PREFIXES = "its disk failed", "it failed its probation"
 MAX_LEAVE_FINDING_COUNT = 4  # after these, its disk evidently stores no record
 DISK_USAGE_COUNT = 8  # kept for each machine; a voter reports two for each record
@@ -109,7 +109,6 @@ class Machine:
     disk_usages: deque[DiskUsage] = field(default_factory=lambda: deque(maxlen=DISK_USAGE_COUNT))
     copied_order: tuple[int, int] = (0, 0)  # of a record that it has copied since it sent state
     is_preemptible: bool = False
-    leave_finding_count: int = 0  # since its notice
     is_detached: bool = False  # it is leaving, and only its disk still matters
     # By machine of another name with this disk id: the time of its first attempt to connect.
     claimed_at_s: dict[MachineId, float] = field(default_factory=dict)
@@ -190,6 +189,7 @@ class Roster:
         self.suspicion = SuspicionDetector(context)
         self.disk_stalls = DiskStalls(context, STALL_LIMIT)
         self._name_conflicts: dict[MachineId, tuple[str, float]] = {}  # its host and last attempt
+        self._leave_finding_counts: Counter[MachineId] | None = None  # while any machine leaves
         self._machines_by_disk_id: dict[str, Machine] = {}
         self._usable: list[Machine] | None = None  # None if it must be computed again
         self._usable_epoch = self._stable_count = 0
@@ -321,8 +321,19 @@ class Roster:
         quarantine = self.policy.find_quarantine(machine.id)
         if quarantine is None or (quarantine.may_vote and len(self.list_usable()) == 1):
             return True
-        is_leaving = machine.is_leaving and machine.leave_finding_count < MAX_LEAVE_FINDING_COUNT
-        return is_leaving and quarantine.reason.startswith(FULL_DISK_REASON_PREFIXES)
+        return self.needs_reserved_space(machine)
+
+    def needs_reserved_space(self, machine: Machine) -> bool:
+        """Return whether machine can store only a record that ends its vote, as a leave needs."""
+        if (counts := self._leave_finding_counts) is None:
+            return False
+        is_full = (self.find_quarantine(machine) or "").startswith(FULL_DISK_REASON_PREFIXES)
+        return is_full and counts[machine.id] < MAX_LEAVE_FINDING_COUNT
+
+    def set_leave_state(self, is_any_leaving: bool) -> None:
+        self._leave_finding_counts = (
+            (self._leave_finding_counts or Counter()) if is_any_leaving else None
+        )
 
     def is_usable_voter(self, machine: Machine) -> bool:
         return self._is_following(machine) and self.may_vote(machine)
@@ -365,9 +376,9 @@ class Roster:
         A caller with many findings passes one spare for all, which saves counting it for each.
         """
         machine = self.machines.get(finding.machine.name)
-        if machine and machine.is_leaving:
+        if (counts := self._leave_finding_counts) is not None:
             is_full = finding.reason.startswith(FULL_DISK_REASON_PREFIXES)
-            machine.leave_finding_count += 1 if is_full else MAX_LEAVE_FINDING_COUNT
+            counts[finding.machine] += 1 if is_full else MAX_LEAVE_FINDING_COUNT
 
         def take_spare() -> bool:
             capacity = spare or self.count_spare_capacity()

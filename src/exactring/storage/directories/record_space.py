@@ -1,4 +1,4 @@
-"""A file that reserves the space in which a full disk stores the records of its planned leave."""
+"""A file that reserves the space in which a full disk stores the record that ends its vote."""
 
 import os
 from contextlib import suppress

@@ -307,11 +307,16 @@ class Publisher:
         machines = dict.fromkeys(map(self._roster.find_machine, members))
         return [m for m in machines if m and self._roster.is_usable_voter(m)]
 
+    def _list_remaining_members(self) -> list[Machine]:
+        """Return the current voters that can also vote in the next record."""
+        voters = self._find_usable(self._list_current_members())
+        return [machine for machine in voters if not self._roster.needs_reserved_space(machine)]
+
     def _list_candidates(self) -> list[Machine]:
         """Return the usable machines by name; if there is only one, with the excluded voters."""
         if len(usable := self._roster.list_usable()) != 1:
             return usable
-        voters = self._find_usable(self._list_current_members())
+        voters = self._list_remaining_members()
         return sorted({*usable, *voters}, key=lambda machine: machine.id)
 
     def _list_eligible(self, machines: list[Machine], latest: History) -> list[Machine]:
@@ -331,7 +336,7 @@ class Publisher:
         if len(usable) < (2 if has_new_step else required_count):
             return []
         members = set(self._list_current_members())
-        present = [m for m in self._find_usable(self._list_current_members()) if m.id in members]
+        present = [machine for machine in self._list_remaining_members() if machine.id in members]
         if self._proposal and len(present) == len(members):
             fast = [machine for machine in present if _has_stored(machine, self._proposal.record)]
             # Successors join with a later record, so that this one waits for nobody new.

@@ -104,6 +104,7 @@ class Handover:
         leaves = {m: self._leaves.get(m) or _Leave() for m in machines if m.is_leaving}
         roster.set_detached(self._leaves.keys() - leaves.keys(), False)
         self._leaves = leaves
+        roster.set_leave_state(is_any_leaving=bool(leaves))
         if self._ending and self._ending[0] is not self._get_generation():
             if self._count_staying_holders(self._ending[0]):
                 self._detach_machines([machine for machine in self._ending[1] if machine in leaves])

@@ -89,7 +89,7 @@ def restart_as_new_disk(error: DamagedHistoryError) -> NoReturn:
 def _perform_with_reserved_space(
     resources: Resources, request: protocol.MachineRequest, entries: LedgerSpool, send: Send
 ) -> protocol.WorkerMessage:
-    """Only a leaving machine uses that space, because its vote moves by a record on its disk."""
+    """A change of voters needs the old voters' disks, also if they are full."""
     directory = resources.settings.data_directory
     if isinstance(request, protocol.Probe):
         reserve_record_space(directory)
@@ -97,13 +97,21 @@ def _perform_with_reserved_space(
         return _perform_request(resources, request, entries, send)
     except OSError as error:
         is_full = error.errno in (errno.ENOSPC, errno.EDQUOT)
-        if not (is_full and resources.supervisor.is_machine_leaving):
+        if not (is_full and _may_use_reserved_space(resources, request)):
             raise
     release_record_space(directory)
     try:
         return _perform_request(resources, request, entries, send)
     finally:
         reserve_record_space(directory)
+
+
+def _may_use_reserved_space(resources: Resources, request: protocol.MachineRequest) -> bool:
+    """The ledger of a machine that stays a voter would soon take all of it."""
+    if isinstance(request, protocol.Commit):
+        disk_id = resources.history.read_disk_id()
+        return all(member.disk_id != disk_id for member in request.record.members)
+    return isinstance(request, protocol.Promise | protocol.MarkPublished)
 
 
 def _perform_request(
