@@ -29,12 +29,36 @@ MAX_CALL_COUNTS = {
 }
 
 
-def test_source_has_no_further_call_of_glob():
+# From Python 3.14 on, these methods take every error for absence. object_store/paths.py has others.
+STAT_METHOD_NAMES = "exists", "is_file", "is_dir", "is_symlink"
+MAX_STAT_CALL_COUNTS = {
+    # Only on an S3Path
+    "object_store/exclusive_upload.py": 3,
+    "object_store/paths.py": 6,
+    "object_store/temporary_objects.py": 1,
+    # An error costs only a compilation, a download or a repeated check
+    "cluster/launch/kernel_cache.py": 2,
+    "cluster/launch/machine_programs.py": 2,
+    "datasets/shard_cache.py": 1,
+    "kernels/jit.py": 3,
+    "system/failpoints.py": 1,
+    "system/files.py": 1,
+}
+
+
+def count_attributes(names):
     package = Path(exactring.__file__).parent
-    counts = Counter(
+    return Counter(
         path.relative_to(package).as_posix()
         for path in package.rglob("*.py")
         for node in ast.walk(ast.parse(path.read_text()))
-        if isinstance(node, ast.Attribute) and node.attr in ("glob", "iglob", "rglob")
+        if isinstance(node, ast.Attribute) and node.attr in names
     )
-    assert not counts - Counter(MAX_CALL_COUNTS)
+
+
+def test_source_has_no_further_call_of_glob():
+    assert not count_attributes(("glob", "iglob", "rglob")) - Counter(MAX_CALL_COUNTS)
+
+
+def test_source_has_no_further_call_that_hides_an_error_of_stat():
+    assert not count_attributes(STAT_METHOD_NAMES) - Counter(MAX_STAT_CALL_COUNTS)
