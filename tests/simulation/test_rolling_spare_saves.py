@@ -76,3 +76,13 @@ def test_crashes_do_not_fill_the_disks():
         for _ in range(150):
             run_for(world, 0.05)
             assert all(capacity.get(name) >= 0 for name in world.disks)
+
+
+@pytest.mark.parametrize("save_count", [5.25, 6, 6.5, 10])
+def test_spare_saves_leave_room_for_a_recomputation(save_count):
+    """The shares grow by 1.43, and the two incomplete saves stay until they are passed."""
+    world = create_world(7, 600, archive_interval=600, replicas=2)
+    DiskCapacity(world, save_count)
+    run_until_step(world, 250)
+    destroy_machines(world, list_holders(world))
+    run_until_step(world, 350)  # DiskCapacity asserts that no disk is full

@@ -22,13 +22,16 @@ def compute_headrooms(
     record: CommitRecord,
     get_save_bytes: Callable[[Machine], float],
     has_backup: bool,
+    *,
     peak_count: int,
     reuses_copies: bool,
+    recomputed_step: int | None,
 ) -> dict[Machine, float]:
     """Return the bytes that each machine has left when its saves are at peak_count.
 
     A new archive or pinned save lowers the result two saves before it takes more space.
     With reuses_copies, the result includes the space of the present spare copies.
+    The earlier saves after recomputed_step stay until the recomputation has passed them.
     """
     permanent_steps = {item.step for item in (*record.archives, *record.pinned_saves)}
     sorted_steps = sorted(permanent_steps)
@@ -36,6 +39,8 @@ def compute_headrooms(
     def count_needed_bytes(usage: DiskUsage, save_bytes: float) -> float:
         sizes = usage.step_byte_counts
         steps = sorted(step for step in sizes if step not in permanent_steps)
+        if recomputed_step is not None:
+            steps = [step for step in steps if step <= recomputed_step]
         reused_bytes = sum(min(sizes[step], save_bytes) for step in steps[-peak_count:])
         if reuses_copies:
             reused_bytes = sum(sizes[step] for step in steps)

@@ -89,6 +89,7 @@ class SpareSaves:
         self._peak_count = PEAK_SAVE_COUNT  # any other leaves room for the copies of two saves
         self._held_byte_counts: Counter[str] = Counter()  # of one save, by machine name
         self._may_roll_at_s = -math.inf
+        self._is_recomputing = False  # _newest is before the head
         self._incomplete_count = 0  # of the last rolling spare saves, when they were replaced
 
     @property
@@ -146,8 +147,15 @@ class SpareSaves:
     ) -> dict[Machine, float]:
         get_save_bytes = partial(self.count_save_bytes, machine_count=len(machines))
         has_backup = self._context.run.options.backup_path is not None
+        step = self._newest.step if self._newest else record.step
         return compute_headrooms(
-            machines, record, get_save_bytes, has_backup, peak_count, reuses_copies
+            machines,
+            record,
+            get_save_bytes,
+            has_backup,
+            peak_count=peak_count,
+            reuses_copies=reuses_copies,
+            recomputed_step=step if self._is_recomputing else None,
         )
 
     def _update_peak_count(
@@ -177,7 +185,7 @@ class SpareSaves:
             return PEAK_SAVE_COUNT
         if self._has_room_for_saves(machines, record, GAPLESS_PEAK_SAVE_COUNT):
             return GAPLESS_PEAK_SAVE_COUNT
-        may_roll = self._context.now_s >= self._may_roll_at_s
+        may_roll = self._context.now_s >= self._may_roll_at_s and not self._is_recomputing
         if may_roll and self._has_room_for_saves(machines, record, ROLLING_PEAK_SAVE_COUNT):
             return ROLLING_PEAK_SAVE_COUNT
         return PEAK_SAVE_COUNT
@@ -245,7 +253,8 @@ class SpareSaves:
         newest = next((item for item in record.recent_saves if item.step == step), None)
         if newest is None or newest in record.spare_saves or not machines:
             return False
-        may_release = bool(record.spare_saves) and step == record.step and not is_last
+        is_newer = step == record.step or any(item.step < step for item in record.spare_saves[-1:])
+        may_release = bool(record.spare_saves) and is_newer and not is_last
         if self._context.leaving_machines and not self.count_copies(len(machines)):
             may_release = False  # the few that stay may not have the later saves yet
         if newest != self._newest:
@@ -254,7 +263,7 @@ class SpareSaves:
             for machine in machines if self._has_released_saves else ():
                 machine.is_stale = True  # its free space has grown
             self._has_released_saves = False
-            was_rolling = self._is_rolling
+            was_rolling, self._is_recomputing = self._is_rolling, step < record.step
             self._save_interval_s = max(self._save_interval_s, publisher.rolling_spare_interval_s)
             self._update_peak_count(publisher, machines, record, has_copies)
             if self._is_rolling and was_rolling and step:  # the workers have got the interval
@@ -262,8 +271,9 @@ class SpareSaves:
                 older = (item for item in record.spare_saves[:1] if item not in record.recent_saves)
                 publisher.update_record(spare_saves=(*older, newest))
                 return True
+            free_count = GAPLESS_PEAK_SAVE_COUNT if self._is_recomputing else MIN_FREE_SAVE_COUNT
             if may_release and not (
-                self._may_retain_save(machines, MIN_FREE_SAVE_COUNT)
+                self._may_retain_save(machines, free_count)
                 or self.compute_headrooms(machines, record)
             ):
                 self._release_saves(publisher)
