@@ -99,3 +99,14 @@ def test_a_stop_does_not_wait_for_a_hang_of_all_disks():
     world.coordinators[COORDINATOR].stop_job()
     run_for(world, 7)
     assert get_status(world).state == "stopped" and world.coordinators[COORDINATOR].leader.is_done
+
+
+@pytest.mark.parametrize("idle_s", [0, 3])
+def test_hang_of_a_shared_disk_quarantines_nobody(idle_s):
+    """All disks hang for 10 s. All machines but one begin their first operation after idle_s."""
+    world, busy_name = create_world(5, 0)
+    now_s = world.clock.now_s
+    world.stalls |= dict.fromkeys(world.workers, (now_s + idle_s, now_s + 10))
+    world.stalls[busy_name] = now_s, now_s + 10
+    run_for(world, 9)
+    assert not list_quarantined(world)

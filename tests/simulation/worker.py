@@ -2,6 +2,7 @@
 
 import functools
 import hashlib
+import math
 import zlib
 
 import numpy as np
@@ -49,6 +50,7 @@ class Worker(SupervisedProcess):
         self._contact, self._min_save_interval_s = None, 0.0
         self._connection, self._heard_at_s, self._disk_free_at_s = None, 0.0, 0.0
         self._interval_s = HEARTBEAT_INTERVAL * world.timeout_s
+        self._probed_at_s = math.inf
         self.connects_after_s = 0.0  # until then, an attempt to connect is timing out
         self.step = self.first_entry_step = self.pending_generation = None
         self.step_generation, self.chunks = -1, set()
@@ -86,11 +88,18 @@ class Worker(SupervisedProcess):
         if self._connection:
             world = self._world
             heartbeat = world.create_heartbeat and world.create_heartbeat(self.host)
-            self._connection.send(heartbeat or protocol.Heartbeat(world.measure_stall_s(self.host)))
+            self._connection.send(heartbeat or self._create_heartbeat())
         elif self.clock.now_s >= self.connects_after_s:
             self._connect()
         is_slowed = self._connection and self._interval_s > HEARTBEAT_INTERVAL * timeout_s
         self.call_later(self._interval_s if is_slowed else timeout_s / 8, self._beat)
+
+    def _create_heartbeat(self):
+        now_s, world = self.clock.now_s, self._world
+        if now_s >= world.stalls.get(self.host, (0, 0))[1]:
+            self._probed_at_s = math.inf
+        probe_stall_s = max(0.0, now_s - self._probed_at_s)
+        return protocol.Heartbeat(world.measure_stall_s(self.host), probe_stall_s=probe_stall_s)
 
     def _connect(self):
         leaders = [c for c in self._world.coordinators.values() if c.leader]
@@ -156,6 +165,8 @@ class Worker(SupervisedProcess):
                 self._connection = None
             case protocol.Welcome(_, interval_s):
                 self._interval_s = interval_s
+                if message.probes_disk:
+                    self._probed_at_s = min(self._probed_at_s, self.clock.now_s)
                 self._report_contact(LeaderHeard(self._world.timeout_s, expects_leader=True))
             case protocol.Peers(machines):
                 self.disk.peers = machines
