@@ -82,3 +82,19 @@ In the stall, the coordinator answered requests but published nothing for a minu
 The rows with pairs have `--numerics-version 3 --check-mode paired`, on four and five machines, and the second has `BIT_FLIP_MIN_BYTES=1`. Its nine stalls are quarantines of the damaged machine, for which the harness waited while the others trained.
 
 With `--recompute-fraction 0`, 1,910 flips in a worker's arrays and at any address published no wrong hash, 360 of them with an `s3://` dataset. A flip in a table can.
+
+## Small values
+
+The target `small` flips one of the four low bits of a small array's element or a Python number, or a flag. Each kind is equally likely, so it is far denser than real flips, and earlier ones accumulate.
+"Before" is the code before the [gradient checksum](gradient-checksum.md) and the [coordinator's fixes](bugs/KB29-damaged-coordinator-stalls.md). T is 1 s, except in the first and the fifth row.
+
+| Process, code | Target, seeds | Trials | Harmless | Repaired | Without the machine | Ended early | Stalled | Wrong hash |
+|---|---|---|---|---|---|---|---|---|
+| Worker, before | `small`, 61 | 500 | 367 | 120 | 10 | 0 | 3 | 0 |
+| Worker, after | `small`, 61 | 500 | 386 | 105 | 8 | 0 | 1 | 0 |
+| Coordinator, before | `small`, 81 | 500 | 466 | 21 | 1 | 6 | 6 | 0 |
+| Coordinator, after all but the third fix | `small`, 81 | 500 | 454 | 35 | 1 | 7 | 3 | 0 |
+| Coordinator, before | `private`, 20 bits, 71 and 72 | 1,400 | 1,074 | 323 | 0 | 0 | 3 | 0 |
+
+In the second row's stall, the injector had not answered, while the job trained on. Two of the fourth row's led to the third fix; in the other, flipped flags had stopped the job and kept the coordinator from exiting.
+In the third row, the harness still reported four early stops as wrong hashes, because it compared with the last step's; it now compares with the saved step's.

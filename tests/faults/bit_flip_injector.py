@@ -140,7 +140,7 @@ def serve_requests(directory, loops):
         try:
             generator = random.Random((directory / "request").read_text())
             kind = flip_random_bit(loops[0], generator)
-        except (FileNotFoundError, LookupError, AttributeError, TypeError, ValueError):
+        except (OSError, LookupError, AttributeError, TypeError, ValueError, RuntimeError):
             continue  # no request or no generation, or the step has replaced a buffer meanwhile
         # The flip may crash this process at any line, so one rename both consumes and answers.
         (directory / "kind").write_text(kind)

@@ -107,6 +107,7 @@ class SliceTrainer:
         self._embeddings = EmbeddingGradients(layout, pool, 0)
         self._embedding_lock = threading.Lock()
         self._step = 0
+        self._raise_if_aborted: Callable[[], None] = lambda: None  # that of the current slice
         self._reset(sample_count=0)
 
     @functools.cached_property
@@ -147,7 +148,7 @@ class SliceTrainer:
         The previous slice's results stay valid until wait_for_units first returns, and its
         gradients and operands until that returns ALL_UNITS. Under forward sampling, chosen is the
         result of self.selector for these positions, if the caller has it already. raise_if_aborted
-        is called before each micro-batch, so that a recovery does not wait for a long slice.
+        is called before each pass over a micro-batch, so that a recovery waits for only one.
         """
         wait_for_units(0)
         if self.selector is None or self._pilot is None or start == stop:
@@ -300,7 +301,7 @@ class SliceTrainer:
         while stop_unit != ALL_UNITS and not (self._sampler and row_count):
             stop_unit = wait_for_units(stop_unit)
         self._reset(row_count)
-        self._step = step
+        self._step, self._raise_if_aborted = step, raise_if_aborted
         if self._level_tables.width:  # also for an empty slice, since check_rows needs them
             build_entries(self._level_tables)
             self._checksummed_entries.update_checksums()
@@ -334,6 +335,7 @@ class SliceTrainer:
                 self._has_dense_sums &= part.start != 0
                 rows = rows[len(part) :]
             self._statistics += sampler.get_statistics()
+            self._raise_if_aborted()
             if sampler.row_count:
                 self._start_micro_batch(step, sampler.get_rows(), is_last=not rows)
             else:
@@ -344,6 +346,7 @@ class SliceTrainer:
         is_layered = is_last and self._should_run_layered(len(rows.positions))
         self._micro_batch.start(step, rows, self._embeddings.deltas, first_sample, is_layered)
         if not is_last:
+            self._raise_if_aborted()
             self._accumulate_micro_batch()
 
     def _should_run_layered(self, sample_count: int) -> bool:

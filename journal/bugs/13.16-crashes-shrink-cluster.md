@@ -1,0 +1,16 @@
+# Under regular crashes, restarted machines did not return
+
+**Found by** the independent test at full size. With a crash every 1.5 steps, 12 intervals completed 0 to 4 steps. After the [fix for abandoned slices](13.10-sampled-slice-ignores-abort.md), the script passed only at times.
+
+**Causes.** The event log showed generations of 5, 4, 3 and 2 machines.
+
+1. A joiner's probation began only after a generation's first step. The next crash cancelled it or came before it, so each crash made the step longer.
+2. An abort was noticed only between micro-batches. With three in a slice, that took 0.4 to 1.1 s of a step's 3.5 s of processor time.
+
+**Fix.** A probation runs during the first step, and its joiners enter with the next change. It blames nobody. A slice also stops between its forward pass, its backward pass and its gradient products, which take about 0.25 s each.
+
+**Tests.** `tests/simulation/test_early_probation.py`, `tests/step/test_aborted_slices.py`.
+
+**Limit.** The script measures a step once. If the host's load then rises by a third, no interval has room for a change and a step. With only the first fix and a load of 70 to 100 on 32 cores, two runs gave 10 steps and 1; all six machines stayed.
+
+**Cost.** A joiner that waits for a long first step runs its probation twice.
