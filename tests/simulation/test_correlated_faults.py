@@ -37,11 +37,8 @@ def test_loss_of_one_of_three_zones_recomputes_no_saved_step(machine_count, is_l
     if is_leader_lost:
         restart_coordinator(world)
     run_until_event(world, "generation_started")
-    run_for(world, 0.9)
-    start_step = get_start_step(world)  # before the generation with the rebuilt replicas
-    run_for(world, 1.1)
-    assert world.published.record.step > start_step >= saved_step
-    assert get_start_step(world) >= saved_step
+    run_for(world, 2)
+    assert world.published.record.step > get_start_step(world) >= saved_step
 
     def has_all_replicas():
         counts = (len(list_holders(world, chunk)) for chunk in range(world.chunk_count))

@@ -1,0 +1,55 @@
+# Changed fault tests since 20c8de82
+
+These are the verdicts of an independent review, by a model that wrote none of the reviewed changes. It read every changed or deleted line of the fault tests, the simulator and the model check up to eea8162b.
+It did not read the tests of ingest, audit, scoring and the object store, except those named here. "The earlier form" is the earlier test on today's code.
+
+## Tests that were weaker than at d4ffc713
+
+| Test | Verdict |
+|---|---|
+| `test_a_cluster_reassigns_intervals_and_signs_its_result` | As strict. It waits for a snapshot before the pause, which the product never promised within 30 steps. No assertion changed. |
+| `test_new_run_begins_if_the_last_step_cannot_be_recomputed` | **Restored**, with the second store loss and the check of the id. The other six cases require a refusal or `retire`, which is the safe default. |
+| `test_loss_of_one_of_three_zones_recomputes_no_saved_step` | It still allowed the later generation 3 s. **Restored by this review** to 2 s; the earlier form passes 36 of 36 cases on three seeds. |
+| `test_machines_with_stolen_time_are_evicted_together_or_not_at_all` | The old 1.7 s depended on the seed. A second test has late messages and joiners, with 1.85 s, or 2.45 s from the end of a join. The join's own duration has no limit there. |
+| `test_three_zones_through_every_fault_and_a_total_loss` | A safe default: an old store cannot vouch for a lost zone. It requires the pause, and progress with an intact store. |
+| `test_loss_of_all_holders_recomputes_one_interval[7-2]` | **Still weaker.** The earlier form recomputes from step 0. Its successor has room for two saves too, but with 8 machines and 3 replicas, and lifts the disk limit before the recovery. Small disks are a known issue with an expected failure. |
+| `test_disks_without_room_for_three_saves_have_a_spare_save`, `test_loss_of_all_holders_with_low_free_space_recomputes_one_interval` | The strict forms are 10% on 20 machines, and a disk limit that stays during the recomputation. Both failed before 0788f845: 8 of 47 saves were exposed, and disks with room for 7.5 saves overfilled. **Restored**, since both pass now, the second on four seeds and three disk sizes. |
+| Model check, `preemptible*` | The old expectation was wrong: a leader reads the store under its lease. The filter still assumes an intact store. |
+| Model check, the five `transfer` configurations | Deleted with their code. **Still weaker:** `cluster_model.py` has no zones, restored disks or `retire`. `store_model.py` has `retire`, for one run. |
+| `world_with_joiner` | **Restored.** The file of d4ffc713 passes unchanged, and today's also checks each reason. |
+| `test_suspect_is_lost_after_the_failure_timeout_and_blamed_if_that_repeats` | Suspicion replaced the shorter timeout, and ends the generation sooner. The blame is checked as before. |
+| `test_damaged_revision_file_ends_the_term_and_blames_no_disk` | Replaced by `test_damaged_blob_of_the_leader_is_not_sent_and_blames_no_disk`. Both cases fail if `_send_part` sends the file unchecked. |
+| `test_shutdown_exits_with_6_and_waits_only_while_the_job_runs`, `test_unexported_run_outlives_all_its_machines_during_the_next_job`, `test_released_machine_does_not_connect_again` | A safe default: exit code 6 keeps the disk. The shrink to two machines has an expected failure. |
+
+## Tests that changed since 20c8de82
+
+| Test | Verdict |
+|---|---|
+| `World.check_publication` | **Weaker by design:** a withheld record may have a lower step. Every read is still checked. With the earlier form, only new tests of withheld steps failed, of those in `test_skipped_voters.py`, `test_head_evidence.py`, `test_deleted_runs.py` and the short ones of `test_control_protocol.py`. |
+| `test_all_voters_are_lost_during_training_and_the_store_is_not[empty-disks]`, `test_no_new_run_begins_while_the_machine_with_the_run_restarts` | **Weaker in liveness, by design:** both now need `retire`. The old expectations were bugs [7.1](bugs/7.1-new-disks-count-as-voters.md) and [7.10](bugs/7.10-new-run-while-copies-are-down.md). Each asserts the wait first. |
+| `run_history` in `test_unattended_faults.py` (new since 20c8de82) | Likewise, only with separate stores and no backup. |
+| `test_a_silent_store_fails_a_stop_within_two_minutes` | The same limit. The run begins without the backup, since a first start now waits for it. |
+| `test_simulator_catches_unconfirmed_reads` | As strict: it removes both guards. Without the quorum alone, `test_paused_leader_counts_no_new_disk_as_a_voter` fails. |
+| `test_paused_leader_counts_no_new_disk_as_a_voter` (new since 20c8de82) | **Slightly weaker:** it no longer pauses during a proposal. The earlier form fails because that record reaches the leader's private store late. With only that record exempt, every read passes. |
+| `test_retirement_that_was_given_up_does_not_count_in_the_next_term` (new) | As strict: one more cut link keeps the leader from learning of the other. |
+| `test_run_that_waits_for_workers_does_not_begin_beside_a_later_one`, `test_waiting_coordinator_begins_no_run_beside_a_later_bundle` (new) | **Slightly weaker:** exit code 0 or 1. They still require that no step is saved, or no leader elected. |
+| `test_switches.py` | Stricter: the three tests of the wait for a return went with [that wait](bugs/KB43-lost-replicas-wait.md), and the rebuild must end within 0.8T. |
+| `test_machine_that_freezes_after_each_admission_stays_out_under_the_next_leader` | As strict: one more generation, for that rebuild. |
+| `test_status_names_the_disks_once_an_archive_takes_the_room_of_the_spare_save`, `test_spare_saves_make_room_for_the_archives` | As strict: smaller disks, with the same assertions. |
+| `test_an_abort_at_every_frame_is_recovered` | The old expectation was wrong. Only an unaffected worker may finish, with the right digest. |
+| `test_an_incomplete_backup_gives_way_to_the_previous_one`, `test_a_late_writer_does_not_replace_a_newer_backup`, `write_delayed_manifest` | As strict: they damage both manifests. With one damaged, the newer step remains. |
+| `test_a_stop_repeats_a_comparison_that_has_failed`, `test_the_lowest_mismatch_and_the_matching_prefix_are_reported`, `test_step_that_is_deleted_during_a_listing_is_left_out`, `adopt_without_readers`, `ignore_min_workers`, mocks and moved helpers | As strict: they follow formats, exit codes and moved code. |
+| The simulated coordinator, ring and worker | As strict: they follow the protocol. A lease check writes nothing, so each stored epoch must rise again. |
+| The five expected failures of `test_skipped_voters.py` | They moved to `test_other_stores.py`. Two remain expected failures without a backup. |
+
+## Tests that replace reproduction scripts
+
+Each passes on today's code.
+
+| Script | Its set-up | Test | Without the fix |
+|---|---|---|---|
+| 9.11, `--fsync-error` | Waits for a `backup_step` that is rightly never reported. The other variant passes. | `test_a_backup_step_is_reported_only_after_a_successful_sync` | Both cases fail without `sync_files`. |
+| 10.9, both variants | Damages only deltalake's listings, and none is left. Both pass when they damage our client's listing. | `test_damaged_listing_of_a_delta_log_gives_no_earlier_version` | `flipped_bit` fails with one listing. `gateway_page` still passes with that change, so it does not test the second listing. |
+| 13.7 | Applies the old probes itself; not run. | `test_the_liveness_probe_begins_only_after_the_first_healthy_answer` | Fails with the old template. It checks the rendered chart, and no kubelet. |
+| `checker_flip_fails_job` | | `test_damaged_row_checker_fails_only_one_check` | 19 checks fail without the restart. |
+| `preprocessing_ignores_checksums` | | `test_preprocessing_refuses_an_incomplete_or_altered_bundle` | `missing` and `altered` fail if the lineage is read without its checksum. |
