@@ -11,7 +11,7 @@
 
 The last was the likeliest error in a shared page. A restarted worker inherits it and fails a check, all workers restart, and they then agree.
 
-The campaign also showed that an exception from a damaged table recurred in every generation, until the machine's quarantines were long. A worker now discards its state and engine after an unexpected exception. That has no test of its own.
+The campaign also showed that an exception from a damaged table recurred in every generation, until the machine's quarantines were long. A worker now discards its state and engine after an unexpected exception. The first version also did so after a failed fetch, which would have lost unsaved steps (`tests/cluster/worker/test_failed_generation.py`).
 
 **Cost.** [The step](../gradient-checksum.md#cost). A new job's load takes twice as long. Each restart in `train` waits for 38 ms of processor time (one measurement).
 

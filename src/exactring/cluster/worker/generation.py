@@ -55,6 +55,8 @@ from exactring.transport.errors import ChecksumError, LinkError, RingAborted, Ri
 from exactring.transport.relays import RELAY_TABLE
 
 _MAX_REPORTED_SILENT_RANKS = 16
+# Only a bug raises these, or a flipped bit in the layout or the engine, which must be rebuilt.
+_BUG_ERRORS = ArithmeticError, AssertionError, AttributeError, LookupError, TypeError, ValueError
 
 _logger = logging.getLogger(__name__)
 
@@ -135,9 +137,8 @@ class WorkerGeneration:
                 GenerationFailed(self.number, "overflow", failure, overflow_step=error.step)
             )
         except Exception as error:
-            # Any other exception is a bug, or comes from a flipped bit in the layout or the engine.
-            is_explained = isinstance(error, RingError | ExactringError | OSError | MemoryError)
-            if isinstance(error, ChecksumError | CorruptionError) or not is_explained:
+            is_bug = isinstance(error, _BUG_ERRORS) and not isinstance(error, OSError)
+            if isinstance(error, ChecksumError | CorruptionError) or is_bug:
                 retained_state.drop_state()  # also if no leader receives the report
             self._report_failure(error)
         finally:
