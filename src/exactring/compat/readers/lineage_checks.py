@@ -11,6 +11,7 @@ import numpy as np
 from exactring.compat.readers.exclusions.carried_exclusions import (
     StoredMatcher,
     find_selecting_items,
+    match_valid_cells,
 )
 from exactring.compat.readers.exclusions.key_columns import (
     find_stored_key_values,
@@ -106,7 +107,7 @@ class LineageChecker:
         # For each chunk's first index, a bitmap of the trained records that its cells select.
         self._job_matches: dict[str, dict[int, bytes]] = {name: {} for name in job_columns}
         self._point_range_columns = point_range_columns
-        self.variant_records: dict[str, int] = {}  # by such a column, its first trained variant
+        self.variant_records: set[tuple[int, str]] = set()  # trained ones, with such a column
         self._recorded_rows, self._readings = recorded_rows, readings
         self.unselected_records: set[tuple[UnselectedRecord, str]] = set()  # with the source name
         self._editable_names: set[str] = set()  # of the sources that had an excluded record
@@ -135,6 +136,11 @@ class LineageChecker:
             except InputError:  # a job compared a key column that is not of the exclusion's kind
                 self.unchecked_columns.add(column)
                 continue
+            if column in self._point_range_columns and is_selected.any():
+                is_variant = is_selected & ~self._match_exact_cells(chunk, column, rules)
+                for offset in offsets[is_variant & is_trained][:1]:
+                    self.variant_records.add((start + int(offset), column))
+                is_selected &= ~is_variant
             is_job_only = is_selected & ~is_trained
             if is_released and column in self._unattributed_columns and is_job_only.any():
                 self.unapplied_items.update(self._find_items(chunk, column, rules, is_job_only))
@@ -208,13 +214,9 @@ class LineageChecker:
                 is_skipped = self._skipped.build_mask(start, start + len(is_match))
                 self._add_retained_record(column, start, is_match & ~is_skipped)
         for index, column in sorted(self._retained_records):
-            if column in self._point_range_columns:
-                self.variant_records.setdefault(column, index)
-                continue
             raise build_retained_error(column, index, is_skipped=False)
         for index, column in sorted(self._job_only_records):
-            if column not in self._point_range_columns:
-                raise build_retained_error(column, index, is_skipped=True)
+            raise build_retained_error(column, index, is_skipped=True)
         altered_names = self._visited_names - self._editable_names
         for record, source, is_identical in self._pairing:
             if source and not is_identical and source.name in altered_names:
@@ -271,6 +273,12 @@ class LineageChecker:
             value_count = sum(count or 0 for column, count in self._filters if column == name)
             if sum(len(item.digest_array) for item in remaining) >= value_count:
                 self.unapplied_items.update(own)
+
+    def _match_exact_cells(self, chunk: Chunk, name: str, rules: ValueRules) -> Mask:
+        column, is_match = chunk.get_column(name, rules), np.zeros(chunk.row_count, np.bool_)
+        for item in (x for x in self._items if x.column == name and x.kind not in VARIANT_KINDS):
+            is_match |= match_valid_cells(column, StoredMatcher(item).match_rows)[0]
+        return is_match
 
     def _find_items(
         self, chunk: Chunk, name: str, rules: ValueRules, is_selected: Mask

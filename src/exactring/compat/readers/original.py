@@ -7,7 +7,7 @@ from typing import Literal, NamedTuple, Protocol
 
 import numpy as np
 
-from exactring.datasets.manifest import ValueRules
+from exactring.datasets.manifest import ColumnKind, ValueRules
 from exactring.datasets.stored_exclusions import (
     StoredExclusion,
     StoredExclusions,
@@ -55,6 +55,7 @@ class OriginalDataset(NamedTuple):
     exclusions: StoredExclusions
     checker: RowChecker
     complete_lineage: Callable[[DatasetLineage], DatasetLineage]  # that of the rebuilt dataset
+    key_kinds: dict[str, ColumnKind]  # by column, if its manifest has them
     row_form: ExcludedRowForm = "unchanged"
     notation: StoredNotation | None = None  # decides what only erased records showed
     cell_readings: dict[str, tuple[CellReading, ...]] | None = None  # of its exclusions

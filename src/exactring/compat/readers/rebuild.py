@@ -84,6 +84,7 @@ class FrozenVerifier:
             exclusions,
             checker,
             self._complete_lineage,
+            {key.name: key.kind for key in claims.manifest.key_columns if key.kind},
             form,
             notation,
             *readings,
@@ -121,7 +122,7 @@ class FrozenVerifier:
         warnings += [
             f"an excluded value of column {name!r} selects record {index}, but may have been "
             "given as a range, which selects no variants; that record is not excluded"
-            for name, index in checker.variant_records.items()
+            for name, index in {x: i for i, x in sorted(checker.variant_records)[::-1]}.items()
         ]
         return warnings
 
@@ -160,6 +161,8 @@ class FrozenVerifier:
             return {item.column for item in items}
         filters = decode_exclusion_options(self.claims.lineage).excluded_filters
         counts = Counter(normalize_name(x.column) for x in filters if x.value_count is None)
+        if self.claims.options.preprocessing is not None:  # the stored ranges may be carried
+            return set(counts)
         return set(counts - Counter(item.column for item in items if item.kind == "range"))
 
     def _remove_job_items(self) -> StoredExclusions:

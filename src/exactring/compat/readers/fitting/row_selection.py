@@ -63,6 +63,8 @@ class RowSelector:
         self._assumed_filters: list[RowFilter] = []
         names = [name for name, _ in self._filter_notations] + [item.column for item in carried]
         self.column_names = list(dict.fromkeys(names))  # that the exclusions read
+        # The exclusions can hide a cell from the inference, although they finally include it.
+        self.original_key_kinds = {} if original is None else original.key_kinds
         self.keeps_blank_rows = original is not None and original.row_form == "blank"
         self.has_excluded_rows = bool(names or len(options.excluded_rows))
         # Format 1 repeats the files of the first release.

@@ -134,7 +134,8 @@ class Schema:
         options = self._data.options
         profiles = {name: self._surveys.get(name, self._head) for name in self._samples}
         self.keys: dict[str, ColumnKind] = {
-            name: self._infer_key_kind(name, profiles[name])
+            name: self._data.selector.original_key_kinds.get(name)
+            or self._infer_key_kind(name, profiles[name])
             for name in sorted(set(map(normalize_name, options.keys)))
         }
         features: dict[str, ColumnKind] = {normalize_name(n): "text" for n in options.categorical}

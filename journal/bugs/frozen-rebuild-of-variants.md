@@ -1,0 +1,15 @@
+# `rebuild` misjudged variants of excluded keys in formats 2 and 3
+
+**Found by** a check of `rebuild` on about 1,900 random datasets of readers 1 to 4 with mixed notations, and the third row by reading the fix.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| Exit code 4 for an intact bundle of d4ffc713, whose key column had `false`, `0` and `f` | `prepare` inferred the key's kind while `f` counted as excluded, and then included it | A rebuild takes the kinds from the manifest |
+| Exit code 4 for a variant of a range like `AB..AB` of reader 3, beside a carried range | The filters were counted against all stored ranges | With `--preprocessing`, any range may have been such a one |
+| A claimed range turned an erasure that never happened into a warning | The allowance for variants covered every record of that column | It covers only cells that no stored value or range selects exactly |
+
+In three more of those datasets, reader 4 had read `14.500` with a decimal comma in one file and kept it, although that key was excluded. Exit code 4 is right for them.
+
+**Test.** tests/audit/test_frozen_exclusion_checks.py.
+
+**Cost.** None.
