@@ -8,7 +8,7 @@
 | Exit code 4 for a variant of a range like `AB..AB` of reader 3, beside a carried range | The filters were counted against all stored ranges | With `--preprocessing`, any range may have been such a one |
 | A claimed range turned an erasure that never happened into a warning | The allowance for variants covered every record of that column | It covers only cells that no stored value or range selects exactly |
 
-In three more of those datasets, reader 4 had read `14.500` with a decimal comma in one file and kept it, although that key was excluded. Exit code 4 is right for them.
+In three more of those datasets, reader 4 kept a cell like `14.500` that an exclusion selects with another of the decimal marks that the dataset records for its column. We tried a warning for those, and kept exit code 4: the excluded borrower may be in the dataset.
 
 **Test.** tests/audit/test_frozen_exclusion_checks.py.
 
