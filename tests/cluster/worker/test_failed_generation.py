@@ -30,5 +30,6 @@ def test_only_a_sign_of_damage_discards_the_state(monkeypatch, error, is_discard
     monkeypatch.setattr(generation, "decode_plan", Mock())
     monkeypatch.setattr(generation.WorkerGeneration, "_run_training", Mock(side_effect=error))
     retained_state, send = Mock(), Mock()
-    generation.WorkerGeneration(Mock(), Mock(), send, Mock()).run(Mock(), retained_state, Mock())
+    attempt = generation.WorkerGeneration(Mock(), Mock(generation=1), send, Mock())
+    attempt.run(Mock(), retained_state, Mock())
     assert (retained_state.drop_state.called, send.call_count) == (is_discarded, 1)
