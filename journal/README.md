@@ -152,11 +152,13 @@ The [manual](../README.md#manual) describes the present. [`bugs/`](bugs/) has th
 - [model-check](model-check.md): An exhaustive search of the epoch and quorum rules.
 - [bit-flip-test](bit-flip-test.md): Why a test's bit flip caused no restart.
 - [bit-flip-campaign](bit-flip-campaign.md): Bit flips with default options, and in the coordinator.
+- [gradient-checksum](gradient-checksum.md): One rule for the values that a worker decides alone.
 - [design-review](design-review.md): A search for duplicated logic.
 - [library-review](library-review.md): The code against its libraries' documentation, and fuzzing.
 - [frozen-reader-comparison](frozen-reader-comparison.md): The frozen readers against the released programs, on random input.
 - [shared-scripts](shared-scripts.md): Reproduction scripts whose set-up no longer fits, and the tests that replace them.
 - [changed-tests-review](changed-tests-review.md): Independent verdicts on replaced tests.
+- [fault-tests-review](fault-tests-review.md): Independent verdicts on the fault tests that changed since 20c8de82.
 - [promise-check](promise-check.md): The promises under faults, and their independent check.
 - [promise-conflicts](promise-conflicts.md): Apparent conflicts between the promises and the manual.
 - [conflicting-statements](conflicting-statements.md): Verdicts on eight conflicts between promises.
