@@ -29,7 +29,13 @@ from exactring.ingest.training_counts import count_training_records
 from exactring.job.hashes import hash_job, hash_job_settings
 from exactring.job.job_file import parse_job_file
 from exactring.job.spec import Job, JobPaths, hash_json
-from exactring.object_store import AccessDeniedError, S3Path, StoreUnavailableError, parse_path
+from exactring.object_store import (
+    AccessDeniedError,
+    S3Path,
+    StoreUnavailableError,
+    is_present,
+    parse_path,
+)
 from exactring.object_store.client import PROBE_LIMITS
 from exactring.object_store.operations import read_version
 from exactring.replay.replay_directory import REPLAY_MARKER_NAME, reserve_replay_directory
@@ -88,7 +94,7 @@ def load_run_settings(
         check = partial(check_outside_bundles, backup, f"--backup {backup}")
         with suppress(OSError):  # the job starts during an outage
             start_daemon_call(check, "backup").result(RESOLVE_TIMEOUT_S)
-    if replay_from_step is None and (run_directory / REPLAY_MARKER_NAME).exists():
+    if replay_from_step is None and is_present(run_directory / REPLAY_MARKER_NAME):
         raise InputError(f"{run_directory} holds a replay; train in another --run-dir")
     if replay_from_step is None:
         directories = _list_coordinator_directories(run_directory)
