@@ -36,7 +36,7 @@ A record announces what its store may later do alone (`Coordination`), and whoev
 
 | Who has it | Now |
 |---|---|
-| Another coordinator that the workers list | A leader asks it for its record before a takeover or a new run, and every T while it lacks voters. |
+| Another coordinator that the workers list | A leader asks it for all that it knows, whether or not it leads, before a takeover or a new run, and every T while it lacks voters. |
 | A follower | It reads the store's record every second, and keeps it in `--run-dir` at each change of voters. |
 | The leader's own memory, if its store and directory are restored under it | Its publications are evidence for its later terms. |
 | A worker's memory, if its disk is restored under it | It reports the record that the disk has forgotten. |

@@ -98,10 +98,25 @@ def test_leader_after_a_takeover_exits_when_the_output_gets_a_bundle(tmp_path, s
     assert coordinator.wait(TIMEOUT_S) == 1
 
 
-def test_empty_machines_begin_no_run_while_another_coordinator_has_one(site):
-    site.start_coordinator(0)
+def test_resume_does_not_replace_a_run_that_another_coordinator_leads(tmp_path, site):
+    run_command("train", site.job, "--run-dir", tmp_path / "run", "--until-step", 2)
+    run_command("export", tmp_path / "run", "--output", tmp_path / "bundle")
+    site.job = tmp_path / "bundle"
+    site.start_coordinator(0, "--resume")
     site.start_machines("ab", 0)
     wait_for_progress(site.urls[0])
+    site.start_coordinator(1, "--resume")
+    site.start_machines("cd", 1, 0)
+    assert wait_for_step_or_pause(site.urls[1], ("a", "b")).saved_step is None
+
+
+@pytest.mark.parametrize("has_head", [True, False])
+def test_empty_machines_begin_no_run_while_another_coordinator_has_one(site, has_head):
+    processes = site.start_coordinator(0), *site.start_machines("ab", 0)
+    wait_for_progress(site.urls[0])
+    if not has_head:
+        kill_processes(processes)
+        site.start_coordinator(0)
     site.start_coordinator(1)
     site.start_machines("cd", 1, 0)
     assert wait_for_step_or_pause(site.urls[1], ("a", "b")).saved_step is None

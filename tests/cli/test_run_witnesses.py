@@ -201,3 +201,22 @@ def test_coordinator_without_proof_exits_after_an_edit_of_its_job_file(tmp_path,
         kill_processes(machines)
         weeks.start_machines(names="cd")
         assert coordinator.wait(TIMEOUT_S) == 1
+
+
+def test_repeated_command_exits_after_the_machines_of_its_finished_job(tmp_path, weeks):
+    job, options = write_job_file(tmp_path / "job.toml"), ("--failure-timeout", 2)
+    machines = weeks.start_machines("--exit-when-done")
+    weeks.run_week(job, "run", *options)
+    assert [machine.wait(TIMEOUT_S) for machine in machines] == [0, 0]
+    weeks.run_week(job, "run", *options)
+
+
+def test_repeated_command_on_a_shared_store_reports_an_incomplete_backup(tmp_path, weeks):
+    job, backup = write_job_file(tmp_path / "job.toml"), tmp_path / "backup"
+    options = "--backup", backup, "--output", tmp_path / "bundle", "--failure-timeout", 2
+    options += "--store", f"sqlite://{tmp_path / 'store.sqlite'}"
+    machines = weeks.start_machines("--exit-when-done")
+    weeks.run_week(job, "run", *options)
+    assert [machine.wait(TIMEOUT_S) for machine in machines] == [0, 0]
+    shutil.rmtree(backup / "checkpoints")
+    weeks.run_week(job, "run", *options, exit_code=5)

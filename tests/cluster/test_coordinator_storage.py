@@ -16,6 +16,8 @@ from exactring.cluster.coordinator.leader_probe import LeaderProbe
 from exactring.cluster.coordinator.storage import CoordinatorStorage, EventLog
 from exactring.cluster.settings import CoordinatorSettings, RunSettings
 from exactring.cluster.store.election import EPOCH_KEY, RECORD_KEY, ControlStore
+from exactring.storage import blob_store
+from exactring.storage.blob_store import open_run_blobs
 from exactring.storage.directories import history
 from exactring.storage.directories.history import HistoryStore
 from exactring.system.locks import DirectoryLock
@@ -132,18 +134,7 @@ def test_epoch_outside_its_range_counts_as_lost(storage, backend, content):
     assert asyncio.run(storage.read_epoch()) == 0
 
 
-@pytest.mark.parametrize(
-    "entry_delay_s",
-    [
-        0,
-        pytest.param(
-            0.5,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="the timeout covers the whole write"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("entry_delay_s", [0, 0.5])
 def test_slow_write_of_the_ledger_keeps_the_term(storage, tmp_path, monkeypatch, entry_delay_s):
     """The write progresses with each entry, well within the disk timeout of 3 s."""
     longer, encode_blocks = build_history(JOB, build_ledger(JOB)[:16]), history._encode_blocks
@@ -163,3 +154,26 @@ def test_slow_write_of_the_ledger_keeps_the_term(storage, tmp_path, monkeypatch,
 
     monkeypatch.setattr(history, "_encode_blocks", encode_slowly)
     assert asyncio.run(record_history()) is None
+
+
+def test_slow_check_of_a_long_list_keeps_the_term(storage, tmp_path, monkeypatch):
+    """Each of its 12 parts takes 0.5 s, and the disk timeout is 3 s."""
+    read_parts, directory = blob_store.read_parts, open_run_blobs(tmp_path).directory
+    blob_hash = blob_store.BlobStore(directory).add_blob(bytes(11 * blob_store.PART_BYTES))
+
+    def read_slowly(*arguments):
+        for part in read_parts(*arguments):
+            time.sleep(0.5)
+            yield part
+
+    async def load_blobs():
+        async with run_candidate(storage, tmp_path) as candidate:
+            driver, dispatched = await wait_until(lambda: candidate.driver), []
+            driver._failure_timeout_s, driver.dispatch = 0.5, dispatched.append
+            driver._perform_action(events.LoadBlobs((blob_hash,), (), None, False), {})
+            loaded = events.BlobsLoaded(frozenset([blob_hash]), {})
+            await wait_until(lambda: driver.write_problem or loaded in dispatched)
+            return driver.write_problem
+
+    monkeypatch.setattr(blob_store, "read_parts", read_slowly)
+    assert asyncio.run(load_blobs()) is None

@@ -100,3 +100,16 @@ def test_one_failed_read_does_not_discard_the_sqlite_store(tmp_path, monkeypatch
         patch.setattr(sqlite, "_select_value", fail_read)
         backend.read("key")
     assert backend.read("key") == b"value"
+
+
+def test_resumed_run_of_an_earlier_release_outranks_the_store_of_the_first():
+    first = build_record("ab", 100, is_resumed=False)
+    resumed = build_record("cd", 800, run_id="resumed", is_resumed=True)
+    evidence = Evidence(
+        reports=list_reports(first),
+        run_id=first.run_id,
+        own_records=[first],
+        has_stored_record=True,
+        backup_records=[resumed],
+    )
+    assert choose_head(evidence).missing_machines == ("c", "d")

@@ -2,7 +2,7 @@ from random import Random
 
 import pytest
 
-from exactring.cluster.consensus import head, quorum
+from exactring.cluster.consensus import head, quorum, skipped_voters
 from tests.model_check.cluster_fault_model import ClusterFaultModel, Configuration
 from tests.model_check.model import InvariantError, search_model
 
@@ -10,7 +10,7 @@ TWO_VOTERS, THREE_VOTERS = ((0, 1), (1, 2)), ((0, 1, 2), (1, 2, 3))
 # Each is within the fault model. The third argument is the count of records.
 CONFIGURATIONS = {
     "retirement": Configuration(4, TWO_VOTERS, 2, lost_count=1),
-    "retirement_and_empty_store": Configuration(4, THREE_VOTERS, 2, "empty", lost_count=2),
+    "retirement_and_empty_store": Configuration(5, THREE_VOTERS, 1, "empty", lost_count=2),
     "tombstones": Configuration(3, TWO_VOTERS, 2, "old", has_deletion=True),
     "empty_disk": Configuration(4, THREE_VOTERS, 2, disk_fault="empty"),
     "old_disk": Configuration(4, TWO_VOTERS, 2, disk_fault="old"),
@@ -53,6 +53,8 @@ def test_no_published_step_is_lost_in_long_random_histories(name, seeds):
     ],
 )
 def test_search_catches_a_weakened_rule(monkeypatch, module, rule, replacement, name):
+    """Withholding would hide the loss, so it is disabled too."""
     monkeypatch.setattr(module, rule, replacement)
+    monkeypatch.setattr(skipped_voters, "find_unconfirmed_voters", lambda *_, **__: ())
     with pytest.raises(InvariantError, match="a published step is lost"):
         search_model(ClusterFaultModel(CONFIGURATIONS[name]))

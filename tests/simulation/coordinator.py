@@ -112,8 +112,9 @@ class Coordinator(Process):
         evidence = self._evidence
         if evidence.unread_urls or (self.leader and self.leader.lacks_voters):
             for other in () if self._run.origin else self._list_other_coordinators():
-                if other.leader and other.leader.published:
-                    evidence.add_coordinator_record(other.leader.published.record)
+                for record in other._evidence.list_publications():
+                    if not record.unconfirmed:
+                        evidence.add_coordinator_record(record)
             evidence.unread_urls = set()
 
     def retire_machines(self, names, accepts_unknown_saves=False):

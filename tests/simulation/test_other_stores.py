@@ -135,6 +135,28 @@ def test_leader_without_proof_publishes_no_revision_that_another_has_replaced(ha
     assert world.final_status is None
 
 
+def test_leader_after_a_takeover_shows_no_step_after_a_restart_without_the_backup():
+    world, _ = create_trained_world(retire_after_s=RETIRE_AFTER_S, has_backup=True)
+    run_under_another_store(world, 100)
+    world.backup = None
+    restart_coordinator(world)
+    run_for(world, 5)
+    assert read_saved_step(world) is None
+    assert world.coordinators["coordinator-0"].retire_machines(["former-backup"], True)
+    wait_for_read(world, 200)
+    restart_coordinator(world)
+    wait_for_read(world, 300)
+
+
+def test_leader_without_proof_does_not_finish_without_the_backup_of_its_record():
+    world, names = create_trained_world(retire_after_s=RETIRE_AFTER_S, has_backup=True)
+    replace_machines(world, names, keeps_names=False)
+    world.backup = None
+    restart_coordinator(world)
+    wait_for_last_save(world)
+    assert world.final_status is None
+
+
 def test_edit_after_a_takeover_waits_for_the_backup():
     world, _ = create_trained_world(retire_after_s=RETIRE_AFTER_S, has_backup=True)
     run_under_another_store(world, 40)

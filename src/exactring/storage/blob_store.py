@@ -96,7 +96,7 @@ class BlobStore:
 
     def __init__(self, directory: Path) -> None:
         self.directory = directory
-        self.record_progress: Callable[[], None] = lambda: None  # called for each hashed part
+        self.record_progress: Callable[[], None] = lambda: None  # for each hashed or copied part
         # For each blob that has matched its hash: the file's version, and each part's CRC-32.
         self._verified: dict[str, tuple[object, list[int]]] = {}
 
@@ -149,10 +149,17 @@ class BlobStore:
                 return True
         except OSError as error:
             read_error = error
-        is_written = write_verified(blob_hash, copies, self.get_path(blob_hash))
+        is_written = write_verified(
+            blob_hash, map(self._track_copy, copies), self.get_path(blob_hash)
+        )
         if read_error and not is_written:
             raise read_error
         return is_written
+
+    def _track_copy(self, copy: Copy) -> Iterator[bytes]:
+        for part in copy:
+            self.record_progress()
+            yield part
 
     def import_blob(self, source: "BlobStore", blob_hash: str) -> bool:
         """Write the blob from a local store, and return False if it is not intact there."""

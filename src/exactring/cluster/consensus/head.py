@@ -205,8 +205,13 @@ def _check_voters(decision: Decision, newest: CommitRecord, evidence: Evidence) 
                 has_backup_record=bool(backup_records),
                 is_skip_announced=other_stores.is_skip_announced(last, witnesses),
             )
-        if not has_stored_record:
-            missing = other_stores.find_missing_witnesses((newest, last), witnesses, order)
+        missing = other_stores.find_missing_witnesses(
+            (newest, last),
+            witnesses,
+            order,
+            is_takeover=not has_stored_record,
+            lacks_proof=bool(added or decision.unconfirmed),
+        )
     # The operator has retired them on evidence that is no longer current, so it is no proof.
     retiring = (
         m for group in added for m in group.members if m.disk_id in evidence.retired_disk_ids
@@ -372,6 +377,8 @@ def _list_later_backup_records(
     last = max(records, key=lambda record: (record.head_step, record.order), default=None)
     # A run that has begun from a backup is ahead of that backup's manifests, but not of its voters.
     is_free = newest is None or not (evidence.own_records or newest.is_resumed)
+    # The records of earlier releases do not name the runs that a resume has replaced.
+    is_free |= bool(newest and last and last.is_resumed and newest.is_resumed is False)
     is_later = last and (newest is None or last.head_step > newest.head_step)
     if last and is_later and is_free and (newest is None or newest.run_id != last.run_id):
         return [record for record in records if record.run_id == last.run_id]

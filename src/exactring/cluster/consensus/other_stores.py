@@ -44,11 +44,23 @@ def is_skip_announced(published: CommitRecord | None, witnesses: Collection[Mach
 
 
 def find_missing_witnesses(
-    records: Iterable[CommitRecord], witnesses: Collection[MachineId], order: tuple[int, int]
+    records: Iterable[CommitRecord],
+    witnesses: Collection[MachineId],
+    order: tuple[int, int],
+    *,
+    is_takeover: bool,
+    lacks_proof: bool,
 ) -> tuple[UnconfirmedVoters, ...]:
-    """Return what a leader that takes over from the stores of records cannot write to."""
-    named = (list_witnesses(r.coordination) for r in records if r.coordination.has_retire_after)
-    missing = {items[0] for items in named if items and not any(w in witnesses for w in items)}
+    """Return the witnesses that records oblige their next leader to use, and that it lacks."""
+    missing = set()
+    for coordination in (record.coordination for record in records):
+        named = list_witnesses(coordination)
+        if coordination.checks_backup or (lacks_proof and coordination.backup_path):
+            named = named[:1]  # another leader may finish the job there, or look for its end
+        elif not (is_takeover and coordination.has_retire_after):
+            continue
+        if named and not any(witness in witnesses for witness in named):
+            missing.add(named[0])
     return tuple(UnconfirmedVoters(order, (witness,), 1, True) for witness in sorted(missing))
 
 

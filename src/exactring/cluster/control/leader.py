@@ -96,6 +96,11 @@ class Leader:
         return self._state.published
 
     @property
+    def mirror(self) -> History | None:
+        """The coordinator's own copy of the history, at the start of the term."""
+        return self._context.term.mirror
+
+    @property
     def discovered_record(self) -> CommitRecord | None:
         """The newest record of earlier terms that is known so far."""
         return self._discovery.newest

@@ -35,8 +35,8 @@ def describe_unconfirmed_voters(term: TermState) -> str | None:
     for member in members:
         if location := find_witness_location(member):
             return (
-                f"saved_step is withheld, because an earlier coordinator with --retire-after would "
-                f"not learn of this one. Restart this one with {location}, or declare that gone "
+                f"saved_step is withheld, because a coordinator with another store would not "
+                f"learn of this one. Restart this one with {location}, or declare that gone "
                 f"with `exactring retire --accept-unknown-saves RUN {member.name}`"
             )
     names = sorted({member.name for member in members})

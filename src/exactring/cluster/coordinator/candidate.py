@@ -27,7 +27,7 @@ from exactring.cluster.coordinator.internal_errors import (
 )
 from exactring.cluster.coordinator.job_guard import JobGuard
 from exactring.cluster.coordinator.leader_probe import LeaderProbe
-from exactring.cluster.coordinator.other_coordinators import OtherCoordinators
+from exactring.cluster.coordinator.other_coordinators import KnownRecords, OtherCoordinators
 from exactring.cluster.coordinator.retirement import RetirementTimer
 from exactring.cluster.coordinator.storage import CoordinatorStorage, EventLog
 from exactring.cluster.coordinator.validator import Validator
@@ -67,6 +67,7 @@ class Candidate:
         self._settings = settings
         self._storage = storage
         self.blobs = CoordinatorBlobs(settings)
+        self.blobs.store.record_progress = storage.progress.record_progress
         self._event_log = event_log
         self.validator = Validator(settings, storage.store.url, event_log)
         self._driver: LeaderDriver | None = None
@@ -124,6 +125,19 @@ class Candidate:
             logging.root.removeHandler(handler)
             if self._driver is not None:
                 self._driver.end_term("the coordinator is exiting")
+
+    async def list_known_records(self) -> KnownRecords:
+        """Return the publications that readers may have seen, whether or not this process leads."""
+        records: list[CommitRecord | None] = []
+        if self.driver is None:
+            with suppress(OSError):
+                records.append(await self._storage.read_mirror_record())
+                await self._followed_record.load_record()
+        records += self.evidence.list_publications()
+        leader = self._get_leader()
+        is_leading = leader is not None and leader.published is not None and not leader.lacks_voters
+        shown = [record for record in records if record and not record.unconfirmed]
+        return KnownRecords(self.others.process_id, is_leading, shown)
 
     async def _read_witnesses(self) -> None:
         await asyncio.gather(
@@ -235,12 +249,12 @@ class Candidate:
                 partial(self.blobs.convert_record, known)
             )
 
-        opening, entry_count = asyncio.create_task(read_directory()), record.step if record else 0
+        timeout_s = compute_disk_timeout_s(failure_timeout_s, record.step if record else 0)
+        opening = asyncio.create_task(storage.progress.wait_for(read_directory(), timeout_s))
         try:
-            async with asyncio.timeout(compute_disk_timeout_s(failure_timeout_s, entry_count)):
-                while not (await asyncio.wait([opening], timeout=POLL_INTERVAL_S))[0]:
-                    with suppress(StoreError):
-                        await storage.call_store(partial(storage.store.poll, may_lead=False))
+            while not (await asyncio.wait([opening], timeout=POLL_INTERVAL_S))[0]:
+                with suppress(StoreError):
+                    await storage.call_store(partial(storage.store.poll, may_lead=False))
             return opening.result()
         finally:
             opening.cancel()

@@ -288,8 +288,7 @@ class LeaderDriver:
 
         async def run_write() -> None:
             try:
-                async with asyncio.timeout(timeout_s):
-                    event = await write()
+                event = await self._storage.progress.wait_for(write(), timeout_s)
             except Exception as error:
                 if not isinstance(error, StoreError | OSError):
                     _logger.exception("recording %s failed", subject)
@@ -357,6 +356,9 @@ class LeaderDriver:
         self._watchdog.add_interval(
             events.TICK_INTERVAL_S, lacks_voters or self.leader.awaits_second_zone
         )
+        progress_s = time.monotonic() - self._storage.progress.recorded_at_s
+        if publisher and publisher.recording and progress_s < self._failure_timeout_s:
+            self._watchdog.stall_s = 0.0  # the coordinator's disk is slow, and not stuck
         entry_count = len(published.entries) if published else 0
         disk_timeout_s = compute_disk_timeout_s(self._failure_timeout_s, entry_count)
         if (stall_s := self._watchdog.stall_s) > PUBLICATION_TIMEOUT_FACTOR * disk_timeout_s:

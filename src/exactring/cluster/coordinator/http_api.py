@@ -24,7 +24,7 @@ from exactring.cluster.coordinator.driver import LeaderDriver, TermEndedError
 from exactring.cluster.coordinator.file_routes import LeaderHandler, build_file_routes
 from exactring.cluster.coordinator.forwarding import FORWARDED_HEADER, Forwarder
 from exactring.cluster.coordinator.job_guard import REVISION_PATH, Revision
-from exactring.cluster.coordinator.other_coordinators import RELAYED_STOP_PATH
+from exactring.cluster.coordinator.other_coordinators import KNOWN_RECORDS_PATH, RELAYED_STOP_PATH
 from exactring.cluster.coordinator.retirement import retire_machines
 from exactring.cluster.coordinator.storage import EventLog
 from exactring.cluster.protocol import STALLED_HEADER, WAITING_HEADER, WORKER_PATH
@@ -76,6 +76,7 @@ class HttpApi:
                 web.get(REVISION_PATH, route(_get_revision)),
                 *build_file_routes(self._candidate.blobs, route),
                 web.get("/v1/own-events", self._get_own_events),
+                web.get(KNOWN_RECORDS_PATH, self._get_known_records),
                 web.post("/v1/stop", route(self._post_stop)),
                 web.post(RELAYED_STOP_PATH, self._post_relayed_stop),
                 web.post("/v1/retire", route(self._post_retire)),
@@ -140,6 +141,9 @@ class HttpApi:
 
     async def _get_own_events(self, _: web.Request) -> web.Response:
         return web.Response(body=await self._event_log.read_lines(), content_type=JSON_LINES_TYPE)
+
+    async def _get_known_records(self, _: web.Request) -> web.Response:
+        return _respond_with_json(await self._candidate.list_known_records())
 
     async def _post_stop(self, _: web.Request, driver: LeaderDriver) -> web.Response:
         leader, at_unix_s, deadline_s = driver.leader, time.time(), time.monotonic() + STOP_WAIT_S

@@ -1,6 +1,7 @@
 """What a coordinator learns from, and tells, the others that its workers list."""
 
 import asyncio
+import secrets
 import time
 from collections.abc import Callable
 from contextlib import suppress
@@ -12,13 +13,20 @@ from exactring.cluster.consensus.run_evidence import RelayedStop, RunEvidence
 from exactring.cluster.control.events import TICK_INTERVAL_S
 from exactring.cluster.control.leader import Leader
 from exactring.cluster.coordinator.forwarding import Forwarder
-from exactring.cluster.coordinator.job_guard import REVISION_PATH, Revision
 from exactring.cluster.settings import RunSettings
 from exactring.job.hashes import hash_job
+from exactring.storage.commit_record import CommitRecord
 from exactring.system.decoding import DECODE_ERRORS
 
+KNOWN_RECORDS_PATH = "/v1/known-records"
 RELAYED_STOP_PATH = "/v1/relayed-stop"
 REQUEST_TIMEOUT_S = 2.0
+
+
+class KnownRecords(msgspec.Struct, frozen=True):
+    process_id: str
+    is_leading: bool  # with a head and its voters
+    records: list[CommitRecord]
 
 
 class OtherCoordinators:
@@ -27,6 +35,7 @@ class OtherCoordinators:
     ) -> None:
         self._run, self._evidence, self._forwarder = run, evidence, forwarder
         self._own_url = own_url
+        self.process_id = secrets.token_hex(16)  # the workers may list it under another URL
         self._settings_hash, self._job_hash = run.hash_settings(), hash_job(run.job)
 
     async def read_records(self, get_leader: Callable[[], Leader | None]) -> NoReturn:
@@ -58,11 +67,14 @@ class OtherCoordinators:
     async def _read_record(self, url: str) -> None:
         with suppress(TimeoutError, *DECODE_ERRORS):
             async with asyncio.timeout(REQUEST_TIMEOUT_S):
-                content = await self._forwarder.fetch(url + REVISION_PATH)
-            record = msgspec.json.decode(content, type=Revision).record
-            is_finished = record.step == self._run.job.steps
-            is_previous_job = is_finished and self._job_hash not in record.job_hashes
-            # A resume does not depend on the run that its origin continues.
-            is_ignored = is_previous_job or bool(self._run.expected_ledger)
-            if record.settings_hash == self._settings_hash and not is_ignored:
-                self._evidence.add_coordinator_record(record)
+                content = await self._forwarder.fetch(url + KNOWN_RECORDS_PATH)
+            known = msgspec.json.decode(content, type=KnownRecords)
+            # A resume replaces a run that has lost its machines, but not one that goes on.
+            is_replaced = bool(self._run.expected_ledger) and not known.is_leading
+            for record in (
+                () if is_replaced or known.process_id == self.process_id else known.records
+            ):
+                is_finished = record.step == self._run.job.steps
+                is_previous_job = is_finished and self._job_hash not in record.job_hashes
+                if record.settings_hash == self._settings_hash and not is_previous_job:
+                    self._evidence.add_coordinator_record(record)

@@ -22,6 +22,7 @@ from exactring.cluster.coordinator.candidate import Candidate
 from exactring.cluster.coordinator.done_delivery import IsForeign
 from exactring.cluster.coordinator.driver import LeaderDriver, TermEndedError
 from exactring.cluster.coordinator.finished_replay import wait_for_finished_replay
+from exactring.cluster.coordinator.finished_training import wait_for_finished_training
 from exactring.cluster.coordinator.forwarding import Forwarder
 from exactring.cluster.coordinator.http_api import HttpApi
 from exactring.cluster.coordinator.job_guard import JobGuard, find_directory_problem
@@ -178,13 +179,13 @@ async def _serve_requests(
         elif settings.output is not None:
             bundle = exporter.wait_for_earlier_bundle(settings.output, lambda: candidate.driver)
             tasks.append(asyncio.create_task(bundle))
-        if (
-            settings.exit_when_done
-            and settings.run.replay_id
-            and not settings.run.expected_machines
-        ):
-            replay_end = wait_for_finished_replay(settings, candidate, storage, event_log)
-            tasks.append(asyncio.create_task(replay_end))
+        if settings.exit_when_done and not settings.run.expected_machines:
+            earlier_end = (
+                wait_for_finished_replay(settings, candidate, storage, event_log)
+                if settings.run.replay_id
+                else wait_for_finished_training(settings, candidate, event_log)
+            )
+            tasks.append(asyncio.create_task(earlier_end))
         if settings.run.validation_inputs:
             tasks.append(asyncio.create_task(candidate.validator.run(lambda: candidate.driver)))
         if settings.store_url is not None:

@@ -14,6 +14,7 @@ from typing import Any, TypeVar
 import msgspec
 
 from exactring.cluster.control.commands import Commands
+from exactring.cluster.coordinator.disk_progress import DiskProgress
 from exactring.cluster.coordinator.pending_event import PendingEvent
 from exactring.cluster.rate_limit import RateLimiter
 from exactring.cluster.status import Status
@@ -68,6 +69,8 @@ class CoordinatorStorage:
         self.record_listener: Callable[[str, CommitRecord], Awaitable[None]] | None = None
         self._lock = lock
         self._mirror = HistoryStore(lock.directory)
+        self.progress = DiskProgress()
+        self._mirror.record_progress = self.progress.record_progress
         self._is_mirror_damaged = False
         self._store_thread = ThreadPoolExecutor(1, "store")
         self._disk_thread = ThreadPoolExecutor(1, "mirror")
@@ -119,6 +122,10 @@ class CoordinatorStorage:
             return None if problem else history
 
         return await asyncio.wrap_future(self._disk_thread.submit(open_and_read))
+
+    async def read_mirror_record(self) -> CommitRecord | None:
+        """It does not wait for a write of the ledger. Raises OSError."""
+        return await asyncio.to_thread(HistoryStore(self._lock.directory).read_published_record)
 
     async def record_history(self, term_id: str, history: History) -> None:
         """Write the record to the store, and then the mirror; raises StoreError or OSError."""

@@ -299,18 +299,11 @@ class HistoryStore(HistoryReader):
                     self.checkpoints.write_manifest(checkpoint.step, manifest)
         if job is not None:
             state = replace(state, job=self._write_job(job))
+        directory, blocks = self._history_directory, self._track_blocks(_encode_blocks(entries))
         if state.ledger is None or (entries and entries[0].step == 0):
-            state = replace(
-                state,
-                ledger=write_blob(
-                    self._history_directory, "ledger", ".jsonl", _encode_blocks(entries)
-                ),
-            )
+            state = replace(state, ledger=write_blob(directory, "ledger", ".jsonl", blocks))
         elif entries:
-            state = replace(
-                state,
-                ledger=append_blob(self._history_directory, state.ledger, _encode_blocks(entries)),
-            )
+            state = replace(state, ledger=append_blob(directory, state.ledger, blocks))
         return replace(state, record=record)
 
     def _delete_superseded_manifests(

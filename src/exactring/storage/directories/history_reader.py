@@ -1,7 +1,7 @@
 """Reading a directory's copy of a run's history. It takes no lock, and writes nothing."""
 
 import itertools
-from collections.abc import Collection, Iterable, Iterator
+from collections.abc import Callable, Collection, Iterable, Iterator
 from contextlib import suppress
 from pathlib import Path
 
@@ -48,6 +48,7 @@ class HistoryReader:
         self.checkpoints = CheckpointStore(directory / "checkpoints")
         self._history_directory = directory / HISTORY_DIRECTORY
         self.blobs = BlobStore(self._history_directory / "revisions")
+        self.record_progress: Callable[[], None] = lambda: None  # for each block of a job or ledger
         self._state_file = StateFile(self._history_directory)
         self._unreadable_names: set[str] = set()  # of the blobs whose last read had a media error
 
@@ -171,11 +172,16 @@ class HistoryReader:
     def _read_blocks(self, blob: Blob) -> Iterator[bytes]:
         self._unreadable_names.discard(blob.name)
         try:
-            yield from read_blocks(self._history_directory, blob)
+            yield from self._track_blocks(read_blocks(self._history_directory, blob))
         except OSError as error:
             if is_media_error(error):
                 self._unreadable_names.add(blob.name)
             raise
+
+    def _track_blocks(self, blocks: Iterable[bytes]) -> Iterator[bytes]:
+        for block in blocks:
+            self.record_progress()
+            yield block
 
     def _read_entry(self, ledger: Blob, step: int) -> LedgerEntry:
         return decode_entries(_find_line(self._read_blocks(ledger), step))[0]

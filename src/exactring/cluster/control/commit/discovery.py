@@ -54,8 +54,6 @@ class Discovery:
         self._foreign_runs = ForeignRuns(context, roster)
         self._evidence = term.evidence
         self._reported_run_ids = term.evidence.reported_run_ids
-        if term.stored_record:
-            term.evidence.add_record(term.stored_record, is_published=True)
         self._unreadable_runs = term.evidence.unreadable_runs
         self.overdue_disk_ids: set[str] = set()  # by --retire-after
         self.promised_disk_ids: set[str] = set()  # see Evidence
@@ -66,6 +64,7 @@ class Discovery:
         self._settings_hash = context.run.hash_settings()
         for record in self._own_records:
             term.evidence.add_coordinator_urls(record.coordination.urls)
+            term.evidence.add_record(record, is_published=True)
         known = self._own_records or term.evidence.list_publications()
         self.run_id = known[0].run_id if known else None
         self.catalog = RunCatalog(context, roster)
@@ -395,6 +394,8 @@ class Discovery:
                 )
                 return False
         is_free = self.accepts_unknown_saves or self._context.origin_step is not None
+        run_ids = *(run.run_id for run in self.catalog.runs), *self.catalog.deletions
+        is_free |= any(map(self._foreign_runs.is_previous_job, run_ids))  # it has joined that one
         for machine in () if is_free else machines:
             state, name = machine.state, machine.id.name
             if state and state.record is None and state.settings_hash == self._settings_hash:

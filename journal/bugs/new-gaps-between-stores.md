@@ -1,0 +1,15 @@
+# Five gaps in the rules between stores
+
+**Found by** the independent test of [other-stores.md](../other-stores.md), which refuted the first version of its proof.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| A second run began, or step 1500 became 100, beside a listed coordinator that was up without a head | The question used `/v1/revision`, which needs one | `/v1/known-records` answers in every state |
+| A second `--resume` replaced a live resumed run | A resume ignored other coordinators | It yields to one that leads with its voters |
+| After a restart without the backup, a leader answered 400 after another had finished; or finished without telling it | Only a takeover compared its options with the record | So does a leader that checks the backup, or lacks proof |
+| The first run returned after a resume by 0.2.0 | Those records name no replaced runs | A later step of a resumed run outranks a run that was not resumed |
+| A machine that had joined a finished run blocked the next job | Its promise counted as a sign of this job's run | Not if a previous job with the same settings is known |
+
+**Tests.** `tests/cli/test_other_coordinators.py`, `tests/simulation/test_other_stores.py`, `test_resumed_run_of_an_earlier_release_outranks_the_store_of_the_first`. The last row has only the tester's script.
+
+**Cost.** After a takeover under `--retire-after`, a change of `--backup` needs one `retire`.
