@@ -41,7 +41,7 @@ A record announces what its store may later do alone (`Coordination`), and whoev
 | The leader's own memory, if its store and directory are restored under it | Its publications are evidence for its later terms. |
 | A worker's memory, if its disk is restored under it | It reports the record that the disk has forgotten. |
 | A machine that has joined the run, but has no record yet | It prevents a new run. |
-| A running machine that has not reconnected yet | Reads wait for the longest delay between a worker's attempts. |
+| A running machine that has not reconnected yet | Reads wait for the longest delay between a worker's attempts, which no longer grows with T. |
 | The bundle at `--output`, while L runs | L looks for it twice a second after a takeover, and exits. |
 | The coordinator's copy of the history; a refusal that a retired machine has stored | Already used. |
 | The peers' lists, and the count of machines | Not used. They name machines that may be lost for good, so waiting for them fails the legal history of each pair. A running one connects by itself. |
@@ -52,7 +52,7 @@ None was timed; each lasts as long as its cause.
 
 | Situation | Before | Now |
 |---|---|---|
-| Reads in the first T/4, at most 1.25 s, of a term with the default or an empty store | Answered | Wait |
+| Reads and a new run in the first 1.25 s of a term with the default or an empty store | Answered | Wait |
 | A takeover or a new run, while a listed coordinator is silent | Goes on | Waits 2 s, up to three times |
 | Each round of reads after a takeover, with `--retire-after` and `--backup` | Nothing | One request to the backup. `saved_step` is null if it takes over 0.7 s, and an edit waits for it |
 | A takeover without the `--backup` and `--store` of a run with `--retire-after` | Publishes | Trains, and withholds until a restart with the option, or `retire` |
@@ -61,7 +61,7 @@ None was timed; each lasts as long as its cause.
 
 ## What remains
 
-All of it needs a run of which some coordinator has no `--backup`. A leader decides on the messages that it receives, and on its own memory and disk. In each pair these are the same, byte for byte, up to random ids.
+All of it needs a run of which some coordinator has no `--backup`. The argument holds for a run that also has no shared `--output`; see the end. A leader decides on the messages that it receives, and on its own memory and disk. In each pair these are the same, byte for byte, up to random ids.
 The first history is one that the manual promises to survive with an answer. In the second, the same answer moves the step back.
 
 In every second history, the machines and coordinators that know later steps are down or cut off until that answer. A timeout does not help, because they stay away for longer, and in the first history they do not exist or never return.
@@ -83,9 +83,16 @@ The last case has two leaders, each of which must answer in a history that it ca
 2. F's directory is lost at step 20. L starts at the same URL, hears all voters, and must publish step 100, with an edit if its job file has one.
 3. F crashes at step 20. L runs as in 2, and then goes down with its voters. F returns, and sees history 1, so it finishes. F and its machines go down. L and its voters return, and see history 2 with a restart, so they answer 100.
 
-No message passes between the two sides in 3, so no protocol is safe in 3 and answers in both 1 and 2. The same holds if F has a backup or a shared store that L was not given, and the run has no `--retire-after`.
+No message passes between the two sides in 3, so no protocol is safe in 3 and answers in both 1 and 2.
 
-Two parts of that case are not covered by this argument, and were not built:
+## The review, and the fixes left to try
 
-- With a shared `--output`, F could export before it shows the last step, and L could look for the bundle in each read. Now L may answer between F's last step and half a second after its export. The edit would remain, because L can write nothing there.
-- Workers that were restarted with another `--coordinator` and the same fixed port could be asked at their last addresses. Records have no addresses.
+An independent reviewer tried to refute this. The pairs and the three histories hold as arguments. But the code did not meet their premise in three ways, which are [fixed](bugs/new-gaps-between-stores.md), and the claim was too wide.
+These parts of the known issues are *not* proved unfixable:
+
+| Part | Fix left to try | Why it was not built |
+|---|---|---|
+| Every case, if all coordinators share an `--output` | Use a voter record in or beside it as the backup is used. We had claimed that nothing can be written there. | In it, `--output` would no longer be empty or a bundle. Beside it, a job would need a permission that it does not need today. |
+| A finish without proof and without `--retire-after`, after most disks were replaced under their names | F pauses until `retire`; or L withholds if the record names a backup or store that it lacks. | A choice: 0.2.0 continues in both legal histories without an operator. |
+| Workers that were restarted with another `--coordinator`, and the same fixed port | Ask them at their last addresses. | Records have no addresses. |
+| Clocks decide whether an undelivered `stop` binds | A voter stores its own clock with the stop, and reports the age, which the coordinator compares with its uptime. | No time. |

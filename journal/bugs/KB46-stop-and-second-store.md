@@ -8,7 +8,7 @@
 
 **Rejected.** Stopping the other coordinator at once: it would stay stopped after a resume, and stop the job at the next failover.
 
-**Limit.** A coordinator that neither its store nor the leader could tell still compares clocks. Its start just before the stop and just after it differ in no message.
+**Limit.** A coordinator that neither its store nor the leader could tell still compares clocks. [other-stores.md](../other-stores.md#the-review-and-the-fixes-left-to-try) has a fix left to try.
 
 **Tests.** `test_stop_without_a_voter_is_confirmed_only_by_the_other_coordinator`, `test_relayed_stop_does_not_bind_after_a_resume`, `test_stop_binds_a_running_coordinator_whose_clock_is_ahead`.
 

@@ -97,6 +97,21 @@ def test_old_run_does_not_return_after_a_resume(tmp_path, weeks, directory_name)
     assert status.run_id == describe_runs(tmp_path / "c").current.run_id
 
 
+def test_old_run_does_not_return_after_a_resume_by_train(tmp_path, weeks):
+    job, backup = write_job_file(tmp_path / "job.toml", ENDLESS_STEP_COUNT), tmp_path / "backup"
+    weeks.start_machines()
+    weeks.run_week(job, "first", "--until-step", 2, "--backup", backup)
+    weeks.run_week(job, "first", "--until-step", 9)
+    run_command(
+        "train", backup, "--run-dir", tmp_path / "run", "--until-step", 5, "--backup", backup
+    )
+    with weeks.start_week(job, "first", "--backup", backup):
+        status = wait_for_status(
+            weeks.url, lambda s: s.saved_step or "backup has" in (s.reason or "")
+        )
+    assert status.saved_step is None
+
+
 @requires_s3
 def test_new_run_does_not_begin_on_an_earlier_read_of_the_backup(tmp_path, weeks, monkeypatch):
     job, options = write_job_file(tmp_path / "job.toml"), ("--backup", f"s3://{BUCKET}/backup")

@@ -10,8 +10,10 @@ from aiohttp import web
 from msgspec.structs import replace
 
 from exactring.cluster import protocol
+from exactring.cluster.control.events import RECONNECTION_WAIT_S
 from exactring.cluster.coordinator.worker_connection import WorkerConnection
 from exactring.cluster.settings import WorkerSettings
+from exactring.cluster.worker.leader import connection as leader_connection
 from exactring.cluster.worker.leader.connection import maintain_connection
 from exactring.cluster.worker.resources import Resources
 from tests.support.cluster.done_delivery import HELLO
@@ -83,3 +85,12 @@ def test_damaged_message_closes_the_connection_and_is_not_delivered(tmp_path, mo
 
     monkeypatch.setattr(sender, "send_bytes", send_damaged)
     assert asyncio.run(exchange_messages()) is None
+
+
+@pytest.mark.parametrize("ring_size", [0, 8])
+def test_waiting_worker_retries_within_a_new_leaders_wait_for_every_timeout(monkeypatch, ring_size):
+    monkeypatch.setattr(leader_connection.random, "uniform", lambda _, limit_s: limit_s)
+    dialer = leader_connection._Dialer(
+        SimpleNamespace(failure_timeout_s=60), None, lambda: ring_size, bool
+    )
+    assert dialer._draw_delay_s(20) < RECONNECTION_WAIT_S

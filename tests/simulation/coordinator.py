@@ -285,6 +285,7 @@ class Coordinator(Process):
                 ),
                 process_started_at_unix_s=self._started_at_s,
                 started_at_unix_s=now_s,
+                reconnection_wait_s=min(events.RECONNECTION_WAIT_S, self._world.timeout_s / 4),
                 may_be_outdated=self._may_be_outdated,
                 commands=store.commands.remove_stops(self._earlier_stops),
                 evidence=self._evidence,

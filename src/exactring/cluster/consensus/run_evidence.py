@@ -55,6 +55,7 @@ class RunEvidence:
     ) -> None:
         self.has_backup = has_backup
         self.resumes_backup = resumes_backup  # the run's origin is that same backup
+        self.resumed_run_ids: set[str] = set()  # in the origin of `train`, which has no witness
         self._has_output = has_output
         self.is_output_unknown = has_output  # it may have the bundle of the finished job
         self.has_bundle = False

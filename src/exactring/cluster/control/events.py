@@ -12,6 +12,7 @@ from exactring.cluster.protocol import CoordinatorMessage, StoreFilePart, Worker
 from exactring.storage.commit_record import CommitRecord, Coordination, History
 
 TICK_INTERVAL_S = 0.05
+RECONNECTION_WAIT_S = 1.25  # exceeds the delay between a waiting worker's attempts, for every T
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -26,6 +27,7 @@ class Term:
     process_started_at_unix_s: float
     coordination: Coordination = field(default_factory=Coordination)  # of this coordinator alone
     started_at_unix_s: float = 0.0  # of the term
+    reconnection_wait_s: float = 0.0  # after it, every running worker has tried to connect
     # This process has led the run or followed its leader, so it may have missed an edit.
     may_be_outdated: bool = False
     # The last known record, with the hashes that an earlier release had only as files.

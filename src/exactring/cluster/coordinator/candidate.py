@@ -12,7 +12,7 @@ from typing import NoReturn
 
 import msgspec
 
-from exactring.cluster.control.events import MachinesOverdue, Term
+from exactring.cluster.control.events import RECONNECTION_WAIT_S, MachinesOverdue, Term
 from exactring.cluster.control.leader import Leader
 from exactring.cluster.control.memory_checks import compute_files_checksum, compute_options_checksum
 from exactring.cluster.coordinator.blobs import CoordinatorBlobs
@@ -213,6 +213,7 @@ class Candidate:
             evidence=await self._witnesses.start_term(),
             earlier_stops=self.command_log.earlier_stops,
             started_at_unix_s=time.time(),
+            reconnection_wait_s=RECONNECTION_WAIT_S,
             may_be_outdated=self.guard.has_followed or self._has_published,
             converted_record=converted_record,
         )

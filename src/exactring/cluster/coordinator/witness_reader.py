@@ -67,6 +67,11 @@ class WitnessReader:
     async def start_term(self) -> RunEvidence:
         evidence, deadline_s = self.evidence, time.monotonic() + FIRST_READ_TIMEOUT_S
         evidence.start_term()
+        if self._run.expected_machines and (path := self._run.resumed_backup):
+            with suppress(OSError, ExactringError):  # a restart needs no backup
+                read = partial(self._read_records, path, None)
+                records = await _call_in_thread(read, FIRST_READ_TIMEOUT_S)
+                evidence.resumed_run_ids = {record.run_id for record in records}
         while evidence.is_backup_unknown and time.monotonic() < deadline_s:
             await asyncio.sleep(TICK_INTERVAL_S / 10)
         return evidence

@@ -67,6 +67,7 @@ class AbsentVoters:
         replaced = earlier.replaced_run_ids
         if record.is_first and not self._list_publications(publisher):
             run_ids = {item.run_id for item in self._evidence.list_backup_records()}
+            run_ids.update(self._evidence.resumed_run_ids)
             replaced = tuple(sorted(run_ids - {record.run_id}))
         coordination = replace(
             own,

@@ -414,6 +414,7 @@ class Discovery:
         """Give a machine that knows the run time to say so."""
         context, roster = self._context, self._roster
         is_quiet = context.now_s - roster.changed_at_s >= NEW_RUN_QUIET_PERIOD * context.timeout_s
+        is_quiet &= context.now_s >= context.started_at_s + context.term.reconnection_wait_s
         oldest_s = context.now_s - STALL_LIMIT * context.timeout_s
         is_probing = context.epoch > 0 and any(  # promises are collected during this wait
             machine.state is None and machine.connected_at_s > oldest_s and roster.may_vote(machine)

@@ -15,9 +15,6 @@ from exactring.storage.commit_record import MachineId, Membership
 # An unconfirmed read is answered without the head after the longer of these.
 MIN_READ_TIMEOUT_S = 0.7
 READ_TIMEOUT_FACTOR = 0.14  # failure timeouts
-# The shorter of these exceeds the delay between the attempts of a worker that waits for a leader.
-MAX_RECONNECTION_WAIT_S = 1.25
-RECONNECTION_WAIT_FACTOR = 0.25  # failure timeouts
 
 
 class _Read(NamedTuple):
@@ -45,8 +42,7 @@ class ReadConfirmer:
 
     def await_reconnections(self) -> None:
         """The store may be old and the quorum retired, which any running machine would reveal."""
-        wait_s = min(MAX_RECONNECTION_WAIT_S, RECONNECTION_WAIT_FACTOR * self._context.timeout_s)
-        self._first_round_at_s = self._context.started_at_s + wait_s
+        self._first_round_at_s = self._context.started_at_s + self._context.term.reconnection_wait_s
 
     def finish_store_check(self, is_held: bool) -> None:
         self._is_store_checked = is_held and self._store_round_number == self._round_number

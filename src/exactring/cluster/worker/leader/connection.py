@@ -23,6 +23,7 @@ from exactring.cluster.machine.events import LeaderMissed, ProcessExit
 from exactring.cluster.network.addresses import find_routed_host, format_url
 from exactring.cluster.network.connector import UserCheckingConnector
 from exactring.cluster.network.fragments import SUBPROTOCOL, MessageFraming
+from exactring.cluster.settings import DEFAULT_FAILURE_TIMEOUT_S
 from exactring.cluster.worker.resources import Resources, Send
 from exactring.system.decoding import DECODE_ERRORS
 
@@ -160,7 +161,8 @@ class _Dialer:
 
     def _draw_delay_s(self, round_count: int) -> float:
         """Spread the workers' attempts over the time that their handshakes take a coordinator."""
-        timeout_s = self._resources.failure_timeout_s
+        # A new leader waits only RECONNECTION_WAIT_S for the machines that may know later steps.
+        timeout_s = min(self._resources.failure_timeout_s, DEFAULT_FAILURE_TIMEOUT_S)
         first_s, spread_s = RETRY_INTERVAL * timeout_s, HANDSHAKE_COST_S * self._get_ring_size()
         limit_s = first_s + 2 * spread_s if spread_s else UNKNOWN_SIZE_RETRY_INTERVAL * timeout_s
         return random.uniform(0, min(limit_s, (first_s + spread_s) * 2 ** min(round_count, 10)))
