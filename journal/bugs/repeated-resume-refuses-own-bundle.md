@@ -4,7 +4,7 @@
 
 **Cause.** The check of `--output` expected the job of the resumed bundle.
 
-**Fix.** If the coordinator's own record says that the run was resumed and has that job among its revisions, the last revision is expected. Any edit of that job would not do, since another run's bundle could then pass.
+**Fix.** If the coordinator's own record says that the run was resumed and has that job among its revisions, the last revision is expected. Any edit of that job would not do, since another run's bundle could then pass. A later independent test repeated the command with an empty `--run-dir`, so the record in `--backup` counts too. With neither record, the edit is unknown, and the bundle is still refused.
 
 **Test.** `tests/cluster/coordinator/test_repeated_resume.py`.
 

@@ -165,15 +165,21 @@ def _describe_backup(bundle: Bundle) -> ExpectedBackup:
     )
 
 
-def _find_final_job_hash(settings: CoordinatorSettings) -> str:
+def _find_final_job_hash(settings: CoordinatorSettings, bundle: Bundle) -> str:
     """A run that was resumed from a bundle or backup continues with its own later edits."""
     run, job_hash = settings.run, hash_job(settings.run.job)
-    if run.expected_ledger:
-        with suppress(OSError):  # then only the bundle of the unedited job is accepted
-            record = HistoryReader(settings.run_directory).read_published_record()
-            if record and record.is_resumed and job_hash in record.job_hashes:
-                return record.job_hashes[-1]
-    return job_hash
+    if not run.expected_ledger:
+        return job_hash
+    records = []
+    with suppress(OSError):  # without a record, only the bundle of the unedited job is accepted
+        records.append(HistoryReader(settings.run_directory).read_published_record())
+    if bundle.summary.job_hash != job_hash and (path := get_backup_path(run)):
+        manifests = BackupStore(path).read_manifests()
+        with suppress(InputError):
+            stored = call_with_probes([path], partial(next, manifests, None))
+            records.append(stored.record if stored else None)
+    revisions = [x.job_hashes for x in records if x and x.is_resumed and job_hash in x.job_hashes]
+    return max(revisions, key=len)[-1] if revisions else job_hash
 
 
 def _check_final_bundle(
@@ -181,7 +187,7 @@ def _check_final_bundle(
 ) -> FinalBundle:
     run = settings.run
     expected = ExpectedBundle(
-        job_hash=_find_final_job_hash(settings),
+        job_hash=_find_final_job_hash(settings, bundle),
         step=run.job.steps,
         signer=compute_signer(decode_signing_key(output.signing_key)),
         package_hash=hash_package(run.package) if run.package else None,

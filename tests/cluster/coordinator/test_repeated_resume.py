@@ -30,6 +30,8 @@ def test_a_resumed_and_edited_run_accepts_its_own_bundle(tmp_path):
         run_command("coordinator", origin, *options, "--resume", "--until-step", 30)
         run_command("coordinator", job, *options, "--until-step", 40)
         expected = run_json_command("coordinator", origin, *options, *last_options)["chain_hash"]
+        standby = "--run-dir", tmp_path / "standby", *options[2:], *last_options
+        assert run_json_command("coordinator", origin, *standby)["chain_hash"] == expected
         for _ in range(2):
             status = run_json_command("coordinator", origin, *options, *last_options)
             assert (
