@@ -5,10 +5,10 @@
 **Cause.** The manifest has only the hazards, and a factor of 3 in those is within what the risk can do.
 
 **Fix.** `distributions.json` now has the counts of events and censored records, and the geometric mean of the durations. Another unit scales that mean and leaves the counts alone, whereas another risk or follow-up time moves the odds of an event at least as far.
-So a factor of 1.8 is refused if the odds moved by less than its square root. That covers each pair of calendar units, of which the closest have a factor of 2.
+So a factor of 1.5 is refused if the odds moved by less than its square root. The first limit was 1.8; the independent test of this fix found that whole half years after whole quarters stay below it.
 
 **No fix for the rest.** Any week with durations `c * t` has the bytes of a week in the old unit whose follow-up is `c` times as long, and whose hazard is `1 / c` times as high. For `c` near 1, as with 5/7 for business days, that is an ordinary change
-of a portfolio. A parent of 20c8de82 did not store the mean, and without censored records any change of the risk equals a change of the unit; both keep the factor of 4.
+of a portfolio. So is a younger portfolio, whose odds move too. A parent of 20c8de82 did not store the mean, and without censored records any change of the risk equals a change of the unit; both keep the factor of 4.
 
 **Test.** `test_durations_in_another_unit_are_refused` and `test_another_follow_up_time_is_accepted` in `tests/ingest/test_changed_targets.py`.
 

@@ -4,8 +4,9 @@
 
 **Cause.** A column of numbers counted as amounts, which have no shape, if any earlier pattern had a point. The profile keeps a pattern for good.
 
-**Fix.** Only the patterns of fractions count, and in a key only above the share of stray keys. A key with excluded values has identifiers even then, unless it has fewer than 20 keys or negative ones. The check of keys that a float has rounded uses the same share.
+**Fix.** Only the patterns of fractions count, and in a key only above the share of stray keys. A key with excluded values has identifiers even then if its keys had one size, which amounts lose with their trailing zeros, or if they turn into text.
+The first fix compared all such columns like keys. The independent test of it found that every week was then refused after `--exclude-value duration=0`. The check of keys that a float has rounded uses the same share.
 
 **Test.** `test_key_with_a_point_does_not_make_identifiers_amounts` in `tests/ingest/keys/test_changes.py`.
 
-**Cost.** A column of amounts that is no feature, and has an excluded value, is now compared like a key. In 240 ordinary weeks of four kinds of positive amounts, that refused 9, all after a first week of 40 rows, for their first whole number.
+**What remains.** Fractional keys of several sizes that change to other numbers look like new amounts, and get only the warning of fewer records.

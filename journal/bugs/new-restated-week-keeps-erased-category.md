@@ -4,9 +4,10 @@
 
 **Cause.** Only the sample of earlier keys could show a full snapshot, and those weeks have none.
 
-**Fix.** Without any sample, the same two conditions apply to what the parent does have: half of its included records, and 90% of each vocabulary. A vocabulary that lacks more keeps its keys, with a warning.
-Keeping the sample of a lifted column was rejected, since restated keys may have another form, and it would not cover the other cases.
+**Fix.** A restated column is compared with the sample that it had before. Where there is none, the keys stay with a warning that counts them: a snapshot then has the bytes of a file of as many new loans, whose absent keys must stay.
+
+The first fix took 90% of each vocabulary for a snapshot. The independent test of that fix found that it erased trained rows for a file of new loans, and changed the hashes of reader 5.
 
 **Test.** `tests/ingest/keys/test_deleted_borrowers.py`.
 
-**Cost.** Restated values all count as new. So such a week erases up to a tenth of a vocabulary's keys that no record has, even if no borrower was deleted in it.
+**Cost.** Restated values all count as new. So a restated snapshot erases the keys that no record has, even if no borrower was deleted in that week.

@@ -90,3 +90,15 @@ def test_another_follow_up_time_is_accepted(tmp_path, max_age):
     prepare_hazards(first := tmp_path / "first")
     result = prepare_hazards(tmp_path / "second", max_age=max_age, preprocessing=first)
     assert not any("another unit" in text for text in result.warnings)
+
+
+def test_whole_half_years_after_whole_quarters_are_refused(tmp_path):
+    months = np.random.default_rng(0).uniform(0, 36, ROW_COUNT)
+    first, second = (
+        {"time": np.ceil(months / count), "event": np.arange(ROW_COUNT) % 9 == 0}
+        for count in (3, 6)
+    )
+    fields = {"duration": "time", "event": "event", "horizons": [4]}
+    prepare_table(tmp_path / "first", first, **fields)
+    with pytest.raises(InputError, match="another unit"):
+        prepare_table(tmp_path / "second", second, preprocessing=tmp_path / "first", **fields)

@@ -1,6 +1,7 @@
 """Ordinary weeks whose keys are, or closely resemble, those of a changed export."""
 
 import itertools
+import random
 
 import pytest
 
@@ -117,3 +118,27 @@ def test_many_short_counters_may_reach_a_round_number_together(preparer, stop):
     with pytest.raises(InputError, match="round far more often"):
         prepare_week(preparer, [keys + rounded])
     assert prepare_week(preparer, [list_branch_keys(1, stop)]) == [keys.index("AAA-0007")]
+
+
+def draw_branch_keys():
+    """Their numbers are all different."""
+    numbers = random.Random(1).sample(range(10**8, 10**9), 2000)
+    return [f"{BRANCHES[index % 100]}-{number}" for index, number in enumerate(numbers)]
+
+
+def test_unchanged_file_accepts_a_new_exclusion_with_a_rarely_shared_number(preparer):
+    keys = draw_branch_keys()
+    keys += [branch + keys[0][3:] for branch in BRANCHES[1:9]]
+    prepare_week(preparer, [keys], keys[5])
+    assert prepare_week(preparer, [keys], keys[0]) == [0, 5]
+
+
+def test_job_does_not_accept_the_keys_of_allow_unmatched_for_later_weeks(preparer):
+    keys = draw_branch_keys()
+    prepare_week(preparer, [keys], keys[0])
+    changed = [[*keys, f"ZZZ{keys[0][3:]}"]]
+    prepare_week(preparer, changed, allow_unmatched=["id"])
+    section = f'column = "id"\nvalues = ["{keys[0]}", "{keys[1]}"]'
+    bundle = write_bundle_preprocessing(preparer.output, section)
+    with pytest.raises(InputError, match="contain an excluded key"):
+        prepare_week(preparer, changed, preprocessing=bundle)

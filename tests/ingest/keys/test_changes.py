@@ -441,3 +441,20 @@ def test_odd_keys_above_2_to_the_24_do_not_look_rounded(preparer):
     keys = format_keys("{}01", 170_000, 700_000, 80)
     prepare_week(preparer, [keys[:2000]], keys[EXCLUDED_INDEX])
     assert prepare_week(preparer, [keys[2000:]]) == []
+
+
+@pytest.mark.parametrize("roles", [{"keys": ["id"]}, {"ignore": ["id"]}])
+@pytest.mark.parametrize("later_cells", [[], ["10.1", "-5.25", "", "125"]])
+def test_amounts_with_an_excluded_value_have_no_shape(preparer, roles, later_cells):
+    amounts = [str(days / 365.25) for days in range(600)]
+    prepare_week(preparer, [amounts], "0", **roles)
+    assert prepare_week(preparer, [[*amounts, *later_cells]], **roles) == [0]
+    assert prepare_week(preparer, [[*amounts[200:], *later_cells]], **roles) == []
+
+
+def test_fractional_keys_of_several_sizes_may_not_become_text(preparer):
+    keys = [f"{number}.{tranche:02}" for number in NUMBERS[:50] for tranche in range(1, 13)]
+    prepare_week(preparer, [keys], keys[EXCLUDED_INDEX])
+    for change in "LN-{}".format, hash_key, lambda _: "":
+        with pytest.raises(InputError, match=REFUSAL):
+            prepare_week(preparer, [[*map(change, keys)]])

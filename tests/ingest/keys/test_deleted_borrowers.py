@@ -6,7 +6,7 @@ import pytest
 from exactring.ingest.options import Dialect
 from tests.support.exclusions import exclude_values
 
-SNAPSHOT = [borrower for borrower in range(300) if borrower != 7]
+SNAPSHOT = [borrower for borrower in range(3000) if borrower != 7]
 HISTORIES = {
     "restated": (
         {"keys": ["id"], "excluded_filters": [exclude_values("id", "L3")]},
@@ -24,28 +24,43 @@ def build_loans(borrowers):
     return pa.table({"id": [f"L{x}" for x in rows], "employer": employers, "default": labels})
 
 
-@pytest.mark.parametrize("history", HISTORIES)
-@pytest.mark.parametrize(
-    ("borrowers", "erased_count", "warning"),
-    [
-        (SNAPSHOT, 1, "1 keys of column 'employer' that no record has are erased"),
-        (range(300, 340), 0, None),
-        ([item for item in SNAPSHOT if item % 20 < 15], 0, "6 of the 21 keys of column 'employer'"),
-    ],
-    ids=["snapshot", "increment", "segment"],
-)
-def test_only_a_full_snapshot_erases_absent_keys(
-    preparer, history, borrowers, erased_count, warning
-):
+def prepare_weeks(preparer, history, borrowers, **fields):
+    """Return the count of erased employers, and the warnings about them."""
     first_options, options = HISTORIES[history]
-    first = preparer.prepare_inputs(build_loans(range(300)), **first_options)
+    first = preparer.prepare_inputs(build_loans(range(3000)), **first_options, **fields)
     second = preparer.prepare_inputs(
         build_loans(borrowers),
         preprocessing=preparer.output,
         excluded_filters=[exclude_values("id", "L3", "L7")],
         **options,
+        **fields,
     )
     before, after = (x.manifest.preprocessing.categorical_columns[0] for x in (first, second))
-    assert before.cardinality - after.cardinality == erased_count
     messages = [text for text in second.warnings if "selects no record" in text]
-    assert [warning in text for text in messages] == [True] * bool(warning)
+    return before.cardinality - after.cardinality, "".join(messages)
+
+
+def test_restated_snapshot_erases_absent_keys(preparer):
+    erased_count, message = prepare_weeks(preparer, "restated", SNAPSHOT)
+    assert erased_count == 1 and "no record has are erased" in message
+
+
+def test_reader_5_repeats_its_restated_snapshot(preparer):
+    assert prepare_weeks(preparer, "restated", SNAPSHOT, dialect=Dialect(reader_version=5))[0] == 0
+
+
+@pytest.mark.parametrize("history", HISTORIES)
+def test_new_records_erase_no_key(preparer, history):
+    assert prepare_weeks(preparer, history, range(3000, 3400)) == (0, "")
+    assert prepare_weeks(preparer, history, range(3000, 6000))[0] == 0
+
+
+@pytest.mark.parametrize("history", ["ignored", "released"])
+def test_snapshot_without_a_sample_warns_of_the_keys_that_stay(preparer, history):
+    erased_count, message = prepare_weeks(preparer, history, SNAPSHOT)
+    assert erased_count == 0 and "1 of the 21 keys of column 'employer' have none" in message
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="new loans may have the same bytes")
+def test_snapshot_without_a_sample_erases_absent_keys(preparer):
+    assert prepare_weeks(preparer, "ignored", SNAPSHOT)[0] == 1

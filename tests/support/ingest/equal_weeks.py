@@ -89,6 +89,7 @@ HEXADECIMALS = list_records(range(0x900), format_hexadecimal)
 SHORT_COUNTERS = list_records(range(1800), format_short_counter)
 LONG_COUNTERS = list_records(range(1900), format_long_counter)
 ONE_BRANCH = list_records(BORROWERS, lambda borrower: f"AAA-{format_number(borrower)}")
+FRACTIONS = list_records(BORROWERS, lambda x: f"{100_000 + x // 12}.{1 + x % 12:02}")
 SERIES = [f"MG{number}" for number in range(1, 51)]
 FIRST_WEEK = list_records(BORROWERS)
 OTHERS = [item for item in FIRST_WEEK if item[0] != ERASED]
@@ -121,6 +122,9 @@ ACCEPTED = {
     ),
     "new short address, or a changed one": build_pair(
         ADDRESSES, delete_erased(ADDRESSES), ["eva.berg@example.com"]
+    ),
+    "larger amounts, or tranches with a numeric prefix": build_pair(
+        FRACTIONS, [], [f"42{key}" for _, key in FRACTIONS], BORROWERS
     ),
     "two whole branches after a released bundle, or copies": build_pair(
         CODES, CODES, [key.replace("LN", "MG") for _, key in CODES], BORROWERS

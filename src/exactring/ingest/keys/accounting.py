@@ -23,7 +23,7 @@ from exactring.datasets.stored_exclusions import (
 )
 from exactring.datasets.stored_keys import ANY_CURRENCY, ExclusionCount, KeyProfile, StoredKeyColumn
 from exactring.errors import InputError
-from exactring.ingest.keys.changes import Change, KeyComparison, extend_profile
+from exactring.ingest.keys.changes import Change, KeyComparison, extend_profile, repeats_most_keys
 from exactring.ingest.keys.digest_tables import (
     NO_ROWS,
     VALUE_BITS,
@@ -63,7 +63,7 @@ class Account(NamedTuple):
     exclusions: StoredExclusions  # without the hashes of the digest tables
     # The columns of a full snapshot in which a new exclusion selects nothing.
     deleted_names: tuple[str, ...]
-    unsampled_names: tuple[str, ...]  # the same, if no column has a sample of its earlier keys
+    unsampled_names: tuple[str, ...]  # the same, if no sample shows whether it is a snapshot
     date_names: tuple[str, ...]  # the same in any input, for the columns that have non-ISO dates
     missed_digests: dict[str, Rows]  # of GivenExclusions.digest_spellings, by column
     erased_key_counts: dict[str, int]  # by categorical column, because of deleted_names
@@ -99,6 +99,9 @@ def account_exclusions(
     )
     if carried and carried.are_lifts_applied:
         exclusions = replace(carried.exclusions, items=exclusions.items, columns=exclusions.columns)
+    for item in accounts if carried and plan.reads_all_key_cells else ():
+        assert carried is not None
+        item.compare_lifted_sample(carried.exclusions.get_column(item.column.name).profile)
     is_snapshot = any(item.is_snapshot for item in accounts)
     has_sample = any(item.is_snapshot is not None for item in accounts)
     return Account(
@@ -271,6 +274,11 @@ class _ColumnAccount:
             selected_counts=dict(sorted(counts.items())),
             profile=as_amounts.stored.profile if as_amounts else new_profile,
         )
+
+    def compare_lifted_sample(self, profile: KeyProfile | None) -> None:
+        """A restated column has lost its earlier profile, and may have its keys in another form."""
+        if self.is_snapshot is None and profile and repeats_most_keys(profile, self._total):
+            self.is_snapshot = True
 
     def _subtract_lifted_records(self, lifted_rows: Rows) -> dict[str, int]:
         """Return the earlier counts without the records that the lifts include again."""

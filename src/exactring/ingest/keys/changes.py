@@ -40,7 +40,7 @@ _MIN_IDENTIFIER_COUNT = 20  # fewer distinct keys may be categories, among which
 _MAX_CHANCE_SHARE = 0.1  # of a file's rows that have a new shape, where shapes vary
 _MAX_STRAY_SHARE = 0.01  # the same, where they do not
 _MIN_SIGNIFICANT_COUNT = 5  # of keys
-MAX_SNAPSHOT_LOSS = 0.1  # the share of the earlier keys that a full snapshot may lack
+_MAX_SNAPSHOT_LOSS = 0.1  # the share of the earlier keys that a full snapshot may lack
 _MAX_CHANCE = 0.002  # that all keys of a file are round
 _DAY_DIGIT_COUNT = 8
 _FRACTION_PATTERNS = frozenset({"9.9", "-9.9"})
@@ -68,6 +68,16 @@ def extend_profile(profile: KeyProfile, total: ColumnEvidence, is_snapshot: bool
         max_row_count=max(profile.max_row_count, total.counts.get("present", 0)),
         round_share=_compute_round_share(total),
     )
+
+
+def repeats_most_keys(profile: KeyProfile, total: ColumnEvidence) -> bool:
+    """Like KeyComparison.is_full_snapshot, for a scan that did not look for the keys of profile."""
+    earlier, sample = decode_rows(profile.current_sample), decode_rows(total.sample)
+    if len(sample) == SAMPLE_SIZE:
+        earlier = earlier[earlier[:, 0] < sample[-1, 0]]
+    has_most_rows = 2 * total.counts.get("present", 0) > profile.max_row_count
+    lost_count = int((~find_rows(sample, earlier)[1]).sum())
+    return has_most_rows and len(earlier) > 0 and lost_count <= _MAX_SNAPSHOT_LOSS * len(earlier)
 
 
 class KeyComparison:
@@ -141,7 +151,7 @@ class KeyComparison:
     def is_full_snapshot(self) -> bool:
         """An increment also repeats most keys of a column like the state, but has fewer rows."""
         has_most_rows = 2 * self._total.counts.get("present", 0) > self._profile.max_row_count
-        return has_most_rows and self.lost_share <= MAX_SNAPSHOT_LOSS
+        return has_most_rows and self.lost_share <= _MAX_SNAPSHOT_LOSS
 
     def has_new_shapes(self) -> bool:
         return bool(self._list_new_shapes(self._total))
@@ -240,7 +250,7 @@ class KeyComparison:
         return Change("that have a new currency", keys) if keys else None
 
     def _has_amounts(self) -> bool:
-        """Amounts have no shape. A key with excluded values has identifiers, even 100021.01."""
+        """They have no shape, and their canonical form is exact."""
         column = self._column
         if column.kind != "number":
             return False
@@ -249,7 +259,18 @@ class KeyComparison:
             return not has_values or bool(self._patterns & _FRACTION_PATTERNS)
         if not _has_fractions(self._profile.shapes):
             return False
-        return not (has_values and self._has_identifiers) or "-9.9" in self._patterns
+        return not (has_values and self._has_identifiers and self._may_have_tranches())
+
+    def _may_have_tranches(self) -> bool:
+        """Keys like 100021.01 have one size, unlike amounts. No amount turns into a text either."""
+        counts = [item.max_row_count for item in self._profile.shapes if item.pattern]
+        if max(counts) >= (1 - _MAX_STRAY_SHARE) * sum(counts):
+            return True
+        shapes = summarize_shapes(self._total.shapes)
+        usual = {*self._patterns, *_FRACTION_PATTERNS, "9", "-9", ""}
+        text_count = sum(item.max_row_count for item in shapes if item.pattern not in usual)
+        row_count = self._total.counts.get("present", 0)
+        return row_count == 0 or text_count > _MAX_STRAY_SHARE * row_count
 
     def _find_unexplained_layout(self, absent_row_count: int) -> Change | None:
         if not self._compares_layouts:
@@ -297,11 +318,8 @@ class KeyComparison:
 
     def _is_new_companion(self, item: ContainingKey) -> bool:
         """No earlier input listed the companions of a new value, so one with its record does."""
-        return (
-            item.entry_index in self._total.found_indices - self._carried
-            and not (item.has_whole_value or has_few_affixes(self._profile))
-            and self._shared_number_count >= _MIN_SIGNIFICANT_COUNT
-        )
+        is_found = item.entry_index in self._total.found_indices - self._carried
+        return is_found and not (item.has_whole_value or has_few_affixes(self._profile))
 
     def _find_respelled_sample(self) -> Change | None:
         resembled = self._lost & self._total.resembled_indices

@@ -3,7 +3,6 @@
 import pyarrow as pa
 
 from exactring.ingest.keys.accounting import Account
-from exactring.ingest.keys.changes import MAX_SNAPSHOT_LOSS
 from exactring.ingest.keys.digest_tables import digest_vocabulary_lines, find_rows
 from exactring.ingest.sources.chunk import Mask
 
@@ -25,14 +24,12 @@ def find_erased_keys(
             is_excluded = is_excluded | ((is_carried | is_given) & ~is_distinct)
             is_excluded |= find_rows(account.missed_digests[name], digests)[1]
     count, names = int((~is_included & ~is_excluded).sum()), account.deleted_names
-    # Without a sample of the earlier keys, only this vocabulary can show a full snapshot.
-    if count <= MAX_SNAPSHOT_LOSS * len(lines):
-        names = names or account.unsampled_names
-    elif account.unsampled_names and name not in account.date_names:
+    if count and account.unsampled_names and not names and name not in account.date_names:
         account.warn(
             f"a new exclusion on column {account.unsampled_names[0]!r} selects no record, and "
-            f"{count} of the {len(lines)} keys of column {name!r} have none. They stay, since the "
-            "input may be no full snapshot; exclude those that belong to deleted borrowers"
+            f"{count} of the {len(lines)} keys of column {name!r} have none. They stay, since no "
+            "earlier key shows that the input is a full snapshot; exclude by value those that "
+            "belong to deleted borrowers"
         )
     # The spelling of an excluded date in the vocabulary is unknown.
     if not names and name not in account.date_names:

@@ -248,8 +248,10 @@ def select_job_records(dataset: JobDataset, column_filter: ColumnFilter) -> JobS
 
 def _needs_companions(dataset: JobDataset, name: str) -> bool:
     """A profile with few affixes knows each branch. A run of reader 5 keeps its lineage."""
-    profile = dataset.exclusions.get_column(name).profile
-    return not (profile is None or has_few_affixes(profile) or dataset.has_reader_5)
+    stored = dataset.exclusions.get_column(name)
+    if stored.profile is None or stored.has_unmatched_keys:  # its keys may be changed ones
+        return False
+    return not (has_few_affixes(stored.profile) or dataset.has_reader_5)
 
 
 def count_job_records(selections: Sequence[JobSelection]) -> list[StoredExclusion]:

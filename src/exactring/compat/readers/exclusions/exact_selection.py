@@ -81,7 +81,7 @@ def describe_wrong_selection(
     return wrong_key and (
         f"{directory} has reader version 3 or lower, which compares the exclusion on column "
         f"{name!r} as floats or as text, and so decides wrongly on the key {wrong_key!r}. Only a "
-        "run that already has this exclusion may keep it. Run `prepare` again, or write plain "
+        "run that already has this exclusion may keep it; run `prepare` again, or write plain "
         "numbers and leave out an infinite end"
     )
 

@@ -17,7 +17,7 @@ from exactring.ingest.sources.listing import Warn
 
 _MIN_EARLY_EVENT_SHARE = 1e-4  # horizons in days for durations in seconds give about 1e-5
 _MAX_RATIO = 4.0
-_MIN_UNIT_RATIO = 1.8  # quarters for half years give 2
+_MIN_UNIT_RATIO = 1.5  # half years for quarters give 2, or less if both are rounded up
 _MIN_EVENT_COUNT = 30  # that one of two datasets must have, or predict for the other
 
 
