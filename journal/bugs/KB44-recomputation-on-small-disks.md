@@ -12,8 +12,11 @@ The successor also had to leave three saves free, although one suffices.
 | Room | Mode |
 |---|---|
 | 5 + 2/R | The old spare save stays until its successor is complete |
-| 3 + 2/R | *Rolling*: every save gets a copy, no older one is retained, and saves are 6T apart. If two in a row are replaced before they have their copies, the mode is off for 24T |
+| 3 + 2/R | *Rolling*: every save gets a copy, and saves are 6T apart. If a save is forced, the last complete one stays beside the recent ones if 4 + 1/R fit. If two in a row are replaced before they have their copies, the mode is off for 24T |
 | Otherwise | The earlier rules |
+
+The first version rolled as soon as one disk was small, and retained no older save. The independent test of the fixes showed that two staggered losses then dropped the only complete one, where the earlier rules had kept it.
+So the mode is not used if most disks of a larger cluster have more room, and it keeps the complete save wherever those rules did.
 
 Share of the time in which the newest checkpoint with spare copies was over a minute old, in the simulator (4 machines, R = 3, one seed): 0 from 4.0 saves on, and 74% at 3.8. With 7 machines and R = 2, it was 0 from 4.6 on.
 Four real workers on tmpfs disks of 4.3, 5.2 and 6.3 saves ran for 100 s each with T = 2 s. That age was at most 6.1T, 6.1T and 8.9T, where a minute is 12T, and the fullest sample was 3.8, 3.8 and 4.7 saves.

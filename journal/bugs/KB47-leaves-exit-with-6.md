@@ -9,6 +9,7 @@
 **Fix.** Each data directory has a file that reserves 256 KiB. A worker frees it for the duration of a promise, or of a record in which it does not vote, if that has failed for lack of space. A switch of runs frees it too, so that the workers can start.
 During any leave, the leader sends records to former voters whose quarantine is for their disk or their probation, and gives up after four more failures.
 The first version did so only for the leaving machines. The independent test of the fixes showed that one of three full voters then still exited with 6.
+After a switch of runs, the leave also makes the leader write the record that completes the earlier run's adoption.
 
 It still exits with 6 if the record does not fit that space either: another program takes it in that moment, or the disk lacks that much of the ledger. Releasing the disk without the record is unsafe. Started again, the old voters would be a quorum that knows nothing of the new ones.
 

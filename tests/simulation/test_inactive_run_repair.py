@@ -10,6 +10,7 @@ from tests.simulation.scaling import kill_machines
 from tests.simulation.worker import Worker
 from tests.simulation.world import run_for
 from tests.support.simulation.correlated_faults import destroy_machines
+from tests.support.simulation.handover import list_exit_codes, terminate_machines
 from tests.support.simulation.large_clusters import get_leader
 from tests.support.simulation.steady_worlds import create_steady_world
 
@@ -97,3 +98,28 @@ def test_peer_list_gives_the_leaders_reserve_for_any_remaining_machines(monkeypa
         actual = divide_job_space(space, count, count)
         assert actual.later_byte_count >= expected.later_byte_count > 0
     assert len(spaces) == 12
+
+
+def test_leave_of_full_voters_completes_the_adoption_of_their_run():
+    world = create_steady_world(6, timeout_s=5.0, until_step=20)
+    names = list(world.workers)[:3]
+    world.full_disks.update(names)
+    world.add_machine()
+    run_for(world, 200)
+    voters = tuple(MachineId(name, world.disks[name].disk_id) for name in names)
+    run = RetainedRun(
+        run_id="earlier",
+        settings_hash="0" * 64,
+        job_hashes=("0" * 64,),
+        step=1,
+        chain_hash="0" * 64,
+        record_order=(1, 1),
+        holders=voters,
+        predecessors=(voters,),
+    )
+    get_leader(world)._discovery.catalog.add_runs([run])
+    run_for(world, 1)
+    assert world.published.record.retained_runs[0].predecessors
+    world.full_disks.clear()  # their reserved space
+    terminate_machines(world, names, notice_s=60)
+    assert list_exit_codes(world, names) == [0] * 3

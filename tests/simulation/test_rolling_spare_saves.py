@@ -5,6 +5,7 @@ import pytest
 from tests.simulation.scaling import count_events, kill_machines, run_until_event
 from tests.simulation.world import run_for
 from tests.support.simulation.correlated_faults import (
+    count_fewest_copies,
     create_world,
     destroy_machines,
     get_start_step,
@@ -86,3 +87,32 @@ def test_spare_saves_leave_room_for_a_recomputation(save_count):
     run_until_step(world, 250)
     destroy_machines(world, list_holders(world))
     run_until_step(world, 350)  # DiskCapacity asserts that no disk is full
+
+
+def has_complete_spare_save(world):
+    steps = (item.step for item in world.published.record.checkpoints if item.step)
+    return any(count_fewest_copies(world, step) > 3 for step in steps)
+
+
+@pytest.mark.parametrize("save_count", [2.5, 3.5])
+def test_one_small_disk_does_not_start_rolling_spare_saves(save_count):
+    world = create_world(13, 2000, archive_interval=2000, stable_count=5)
+    capacity = DiskCapacity(world, 40)
+    capacity.limit_free_space(max(world.preemptible_names), save_count)
+    assert measure_longest_exposure_s(world, 600) <= MAX_EXPOSURE_S
+    world.trace.clear()
+    run_for(world, 12)
+    assert count_events(world, "saved") > 10
+
+
+def test_forced_saves_do_not_drop_the_only_complete_spare_save():
+    world = create_world(4, 2000, archive_interval=2000)
+    DiskCapacity(world, 3.3)
+    run_for(world, 20)
+    world.copy_delays_s = dict.fromkeys(world.disks, 60)
+    for _ in range(4):
+        for (worker,) in world.workers.values():
+            worker._requested_after_step = world.published.record.step
+        run_until_event(world, "saved")
+        run_for(world, 0.1)
+        assert has_complete_spare_save(world)

@@ -84,7 +84,7 @@ class Publisher:
         self._is_dirty = head.history is not None
         self.proposed_sequence = 0
         self.rolling_spare_interval_s = 0.0  # between saves, while each is a spare save
-        self.retains_older_spare_saves = True  # besides those among the recent saves
+        self.max_older_spare_count: int | None = None  # of those that are not recent saves
         self.stopped_at_s = math.inf  # machines that connect later are replacements
         if head.history:
             context.retired_disk_ids.update(head.history.record.retired_disk_ids)
@@ -195,8 +195,9 @@ class Publisher:
             recent_saves=(*older, checkpoint, *newer),
             archives=tuple(archives[key] for key in sorted(archives) if key <= head.step),
         )
-        if not self.retains_older_spare_saves:
-            spare_saves = tuple(item for item in record.spare_saves if item in record.recent_saves)
+        if (max_count := self.max_older_spare_count) is not None:
+            dropped = [c for c in record.spare_saves if c not in record.recent_saves][max_count:]
+            spare_saves = tuple(item for item in record.spare_saves if item not in dropped)
             record = replace(record, spare_saves=spare_saves)
         manifests = {key.manifest_hash: item for key, item in self._origin_archives.items() if item}
         manifests |= {**latest.manifests, checkpoint.manifest_hash: manifest}
@@ -285,6 +286,18 @@ class Publisher:
                 state = machine.state if machine.is_current else None
                 if state and (request := build_store_request(state, hashes)):
                     self._roster.request(machine, request)
+
+    def may_finish_adoption(self) -> bool:
+        """Return whether the next record would reach the former voters that a run still needs."""
+        retired = self._context.retired_disk_ids
+        return any(
+            not any(
+                find_missing_writers(members, [m.id for m in self._find_usable(members)], retired)
+                for members in run.predecessors
+            )
+            for run in self._catalog.runs
+            if run.is_adopted and run.predecessors
+        )
 
     def _list_adopted_memberships(self, record: CommitRecord) -> list[Membership]:
         """Return the former voters of adopted runs, if a write quorum of them can store record."""

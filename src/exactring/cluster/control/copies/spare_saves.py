@@ -73,6 +73,12 @@ def count_spare_copies(options: RunOptions, layout: Layout, machine_count: int) 
     return min(count, machine_count - options.count_replicas(machine_count, machine_count))
 
 
+def _are_enough(has_room: Sequence[bool]) -> bool:
+    """Return whether enough machines have room for a spare save: most, or all of a few."""
+    is_small = len(has_room) <= MAX_SMALL_CLUSTER_SIZE
+    return all(has_room) if is_small else 2 * sum(has_room) > len(has_room)
+
+
 class SpareSaves:
     def __init__(self, context: Context) -> None:
         self._context = context
@@ -167,35 +173,41 @@ class SpareSaves:
     ) -> None:
         """Call it for each new save."""
         context = self._context
-        is_incomplete = self._is_rolling and not all(map(has_copies, record.spare_saves))
+        is_incomplete = self._is_rolling and not all(map(has_copies, record.spare_saves[-1:]))
         self._incomplete_count = self._incomplete_count + 1 if is_incomplete else 0
         if self._incomplete_count > MAX_INCOMPLETE_COUNT:
             self._may_roll_at_s = context.now_s + ROLLING_RETRY_DELAY * context.timeout_s
-        may_enter = not self._is_rolling and len(record.spare_saves) == 1
         self._peak_count = self._choose_peak_count(machines, record)
-        # The last ordinary spare save outlasts the copies of the first rolling one, if it fits.
-        publisher.retains_older_spare_saves = not self._is_rolling or (
-            may_enter and self._has_room_for_saves(machines, record, PEAK_SAVE_COUNT)
-        )
+        publisher.max_older_spare_count = None
+        if self._is_rolling:
+            has_room = all(self._check_room(machines, record, PEAK_SAVE_COUNT, 1))
+            publisher.max_older_spare_count = int(has_room)
         interval_s = ROLLING_INTERVAL_IN_TIMEOUTS * context.timeout_s
         publisher.rolling_spare_interval_s = interval_s if self._is_rolling else 0.0
 
     def _choose_peak_count(self, machines: list[Machine], record: CommitRecord) -> int:
+        """Rolling spare saves never replace a rule that keeps a complete one for longer."""
         if not self.count_copies(len(machines)):
             return PEAK_SAVE_COUNT
-        if self._has_room_for_saves(machines, record, GAPLESS_PEAK_SAVE_COUNT):
+        check_room = partial(self._check_room, machines, record)
+        if all(fits_two := check_room(GAPLESS_PEAK_SAVE_COUNT, 2)):
             return GAPLESS_PEAK_SAVE_COUNT
         may_roll = self._context.now_s >= self._may_roll_at_s and not self._is_recomputing
-        if may_roll and self._has_room_for_saves(machines, record, ROLLING_PEAK_SAVE_COUNT):
+        if not may_roll or _are_enough(fits_two):
+            return PEAK_SAVE_COUNT
+        if all(check_room(PEAK_SAVE_COUNT, 1)):
             return ROLLING_PEAK_SAVE_COUNT
-        return PEAK_SAVE_COUNT
+        fits_one = _are_enough(check_room(GAPLESS_PEAK_SAVE_COUNT, 0))
+        fits_rolling = all(check_room(ROLLING_PEAK_SAVE_COUNT, 2))
+        return ROLLING_PEAK_SAVE_COUNT if fits_rolling and not fits_one else PEAK_SAVE_COUNT
 
-    def _has_room_for_saves(
-        self, machines: list[Machine], record: CommitRecord, save_count: int
-    ) -> bool:
-        """Return whether each disk has room for save_count saves, and for the copies of two."""
+    def _check_room(
+        self, machines: list[Machine], record: CommitRecord, save_count: int, copy_count: int
+    ) -> list[bool]:
+        """Return whether each disk has room for save_count saves and copy_count spare copies."""
         headrooms = self._compute_peak_headrooms(machines, record, save_count, True)
-        return min(headrooms.values()) >= 2 * self._state_byte_count / len(machines)
+        copy_bytes = copy_count * self._state_byte_count / len(machines)
+        return [headroom >= copy_bytes for headroom in headrooms.values()]
 
     def plan_save_copies(self, machines: list[Machine], record: CommitRecord) -> SpareCopies:
         """Return the copies that the newest spare save of record gets."""
@@ -266,10 +278,17 @@ class SpareSaves:
             was_rolling, self._is_recomputing = self._is_rolling, step < record.step
             self._save_interval_s = max(self._save_interval_s, publisher.rolling_spare_interval_s)
             self._update_peak_count(publisher, machines, record, has_copies)
+            is_incomplete = len(record.spare_saves) > 1 and not has_copies(record.spare_saves[-1])
+            kept = record.spare_saves[:1] if is_incomplete else record.spare_saves[-1:]
+            if was_rolling and is_incomplete:
+                if not self._is_rolling:  # two older ones would not fit
+                    self._chosen_at_s = self._previous_chosen_at_s
+                    publisher.update_record(spare_saves=kept)
+                return False
             if self._is_rolling and was_rolling and step:  # the workers have got the interval
-                self._chosen_at_s, self._context.low_space_machines = now_s, ()
-                older = (item for item in record.spare_saves[:1] if item not in record.recent_saves)
-                publisher.update_record(spare_saves=(*older, newest))
+                self._previous_chosen_at_s, self._chosen_at_s = self._chosen_at_s, now_s
+                self._context.low_space_machines = ()
+                publisher.update_record(spare_saves=(*kept, newest))
                 return True
             free_count = GAPLESS_PEAK_SAVE_COUNT if self._is_recomputing else MIN_FREE_SAVE_COUNT
             if may_release and not (
@@ -328,9 +347,8 @@ class SpareSaves:
 
     def _may_retain_save(self, machines: list[Machine], save_count: int) -> bool:
         """Holders retain a spare save too. A small cluster cannot lose one to a full disk."""
-        count = len(self._list_machines_with_space(machines, save_count, 0))
-        is_small = len(machines) <= MAX_SMALL_CLUSTER_SIZE
-        return count == len(machines) if is_small else 2 * count > len(machines)
+        with_space = self._list_machines_with_space(machines, save_count, 0)
+        return _are_enough([machine in with_space for machine in machines])
 
     def _list_machines_with_space(
         self, machines: list[Machine], save_count: int, spare_count: int

@@ -218,6 +218,7 @@ class Handover:
         record, names = publisher.published.record, self._context.leaving_machines
         memberships = record.members, publisher.list_pending_members(), *record.zone_members
         is_named = any(member.name in names for member in itertools.chain(*memberships))
+        is_named |= publisher.may_finish_adoption()  # full disks store it only during a leave
         is_replacement = len(staying) + len(names) > record.machine_count
         keeps_voters = {machine.id for machine in staying}.issuperset(record.members)
         has_enough = len(staying) >= MIN_VOTER_COUNT or record.step >= self._context.last_step
