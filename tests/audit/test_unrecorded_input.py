@@ -350,3 +350,25 @@ def test_a_data_file_of_the_recorded_snapshot_with_another_size_is_a_mismatch(
         pq.write_table(pq.read_table(path)[1:], path)
     with pytest.raises(MismatchError, match="a source file is altered"):
         rebuild_dataset(delta_bundle, tmp_path / "table", tmp_path / "rebuilt")
+
+
+@pytest.mark.parametrize("format_version", [3, 4])
+@pytest.mark.parametrize("claim", ["abbreviated rows", "positive label", "literal value"])
+def test_neither_an_ellipsis_nor_a_declared_value_is_an_erasure(tmp_path, claim, format_version):
+    def hide_rows(lineage):
+        printed = "[[9 10]\n ...\n [9 10]]"
+        lineage["dataset"]["options"]["excluded_rows"] = printed * ("rows" in claim) or []
+        edit_source(lineage, is_substitute=True)
+
+    labels = ["+", "no"] if claim == "positive label" else ["yes", "no"]
+    rows = build_rows(0).set_column(3, "default", [labels * 20])
+    notes = ["NA" if claim == "literal value" else "a", "b"] * 20
+    source = write_rows(tmp_path / "loans.csv", rows.set_column(2, "note", [notes]))
+    options = {"positive_labels": labels[:1], "literal_values": ["NA"], "keys": ["id"]}
+    options |= {"excluded_filters": [exclude_values("note", "c")], "excluded_rows": [(10, 11)]}
+    if "rows" in claim:
+        options["excluded_rows"] = [(9, 11)]
+    bundle = build_bundle(tmp_path, source, format_version=format_version, **options)
+    edit_lineage(bundle, hide_rows)
+    with pytest.raises(MismatchError, match="excludes record 10 of"):
+        rebuild_dataset(bundle, source, tmp_path / "rebuilt")

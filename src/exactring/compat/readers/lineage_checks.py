@@ -36,7 +36,11 @@ from exactring.datasets.stored_lineage import CellHashes
 from exactring.datasets.stored_notation import ExclusionReading
 from exactring.errors import InputError, MismatchError
 from exactring.ingest.options import PrepareOptions, normalize_name
-from exactring.ingest.rebuild.blank_rows import UnselectedRecord, find_first_unselected
+from exactring.ingest.rebuild.blank_rows import (
+    BlankedColumns,
+    UnselectedRecord,
+    find_first_unselected,
+)
 from exactring.ingest.rebuild.claims import build_retained_error, build_unerased_error
 from exactring.ingest.rebuild.exclusion_options import RecordedFilter
 from exactring.ingest.rebuild.pairing import Pairing
@@ -181,8 +185,10 @@ class LineageChecker:
                     column = chunk.take_rows(rows).get_column(name, rules)
                     items = [item for item in self._items if item.column == name]
                     rows = rows[~match_in_other_notations(column, items, self._readings.get(name))]
-        names = [*self.column_names, normalize_name(self._options.get_first_target())]
-        if record := find_first_unselected(chunk, rows, start, rules, names):
+        columns = BlankedColumns(
+            self.column_names, normalize_name(self._options.get_first_target())
+        )
+        if record := find_first_unselected(chunk, rows, start, rules, columns):
             self.unselected_records.add((record, chunk.source_name))
 
     def _match_excluded_rows(self, chunk: Chunk, name: str, rules: ValueRules) -> Mask:

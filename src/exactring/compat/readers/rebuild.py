@@ -96,8 +96,6 @@ class FrozenVerifier:
 
     def list_omissions(self) -> list[str]:
         """Describe the input that the dataset lacks, although its lineage does not say so."""
-        if decode_exclusion_options(self.claims.lineage).are_rows_abbreviated:
-            return []
         return [
             describe_unrecorded_exclusion(item.record.name, row.record_index, not item.is_identical)
             for item, row in self._list_unselected_records()
@@ -111,7 +109,7 @@ class FrozenVerifier:
         warnings += (
             describe_unselected_records(item.record.name, row.record_index)
             for item, row in self._list_unselected_records()
-            if item.is_identical or not row.is_blank
+            if item.is_identical
         )
         warnings += map(describe_unchecked_column, sorted(checker.unchecked_columns))
         warnings += [

@@ -1,6 +1,6 @@
 """The rows of erased records, which the exclusions that selected them may no longer select."""
 
-from collections.abc import Iterable
+from collections.abc import Sequence
 from contextlib import suppress
 from dataclasses import replace
 from typing import NamedTuple
@@ -11,13 +11,20 @@ import pyarrow.compute as pc
 from exactring.datasets.manifest import ValueRules
 from exactring.errors import InputError
 from exactring.ingest.sources.chunk import Chunk, Mask, convert_to_mask
-from exactring.ingest.values.text import encode_texts
+from exactring.ingest.values.text import build_text_array, encode_texts
 from exactring.job.arrays import Int64Array
 
 _BLANK_PATTERN = (
     r"^[[:punct:] ]*(n/?a|nan|nat|null|none|redacted|erased|deleted|removed|anonymi[sz]ed|xxx+)?"
     r"[[:punct:] ]*$"
 )
+
+
+class BlankedColumns(NamedTuple):
+    """The columns in which one blank cell shows an erasure."""
+
+    excluded_names: Sequence[str]  # those of the exclusions
+    label: str | None  # it must be missing, since a text like + may be a class
 
 
 class UnselectedRecord(NamedTuple):
@@ -28,26 +35,25 @@ class UnselectedRecord(NamedTuple):
 
 
 def find_first_unselected(
-    chunk: Chunk, rows: Int64Array, start: int, rules: ValueRules, column_names: Iterable[str]
+    chunk: Chunk, rows: Int64Array, start: int, rules: ValueRules, columns: BlankedColumns
 ) -> UnselectedRecord | None:
-    """Return the least of the unselected rows of chunk, whose row 0 is record start.
-
-    A row is blank if its cell in one of column_names is.
-    """
+    """Return the least of the unselected rows of chunk, whose row 0 is record start."""
     if len(rows) == 0:
         return None
-    is_blank = _match_blank_rows(chunk.take_rows(rows), rules, column_names)
+    is_blank = _match_blank_rows(chunk.take_rows(rows), rules, columns)
     return UnselectedRecord(bool(is_blank.all()), start + int(rows[is_blank.argmin()]))
 
 
-def _match_blank_rows(chunk: Chunk, rules: ValueRules, column_names: Iterable[str]) -> Mask:
+def _match_blank_rows(chunk: Chunk, rules: ValueRules, columns: BlankedColumns) -> Mask:
     chunk = replace(chunk, notation=chunk.notation.copy_without_history())
     is_blank = np.zeros(chunk.row_count, np.bool_)
-    for name in {*column_names} & {*chunk.table.column_names}:
+    for name in {*chunk.table.column_names} & {*columns.excluded_names, columns.label}:
         with suppress(InputError):  # cells that are no text are not blank
             texts, codes = encode_texts(chunk.get_column(name, rules))
-            matches = pc.match_substring_regex(
-                texts.fill_null(""), _BLANK_PATTERN, ignore_case=True
-            )
-            is_blank |= convert_to_mask(matches)[codes]
+            is_match = convert_to_mask(texts.is_null())
+            if name != columns.label:
+                matches = pc.match_substring_regex(texts, _BLANK_PATTERN, ignore_case=True)
+                is_literal = pc.is_in(texts, build_text_array(rules.literal_values))
+                is_match = is_match | (convert_to_mask(matches) & ~convert_to_mask(is_literal))
+            is_blank |= is_match[codes]
     return is_blank

@@ -35,11 +35,6 @@ class ExclusionOptions(msgspec.Struct, frozen=True):
         printed = _PRINTED_RANGE.findall("".join(x for x in items if isinstance(x, str)))
         return [x for x in items if isinstance(x, tuple)] + [(int(x), int(y)) for x, y in printed]
 
-    @property
-    def are_rows_abbreviated(self) -> bool:
-        """NumPy prints only the first and last three rows of a large array."""
-        return isinstance(self.excluded_rows, str) and "..." in self.excluded_rows
-
 
 def decode_exclusion_options(lineage: DatasetLineage) -> ExclusionOptions:
     try:  # not strictly, because earlier releases stored a NumPy integer as its text

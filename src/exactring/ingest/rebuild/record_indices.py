@@ -10,7 +10,11 @@ import pyarrow as pa
 from exactring.datasets.manifest import ValueRules
 from exactring.errors import InputError
 from exactring.ingest.keys.selection import Selection
-from exactring.ingest.rebuild.blank_rows import UnselectedRecord, find_first_unselected
+from exactring.ingest.rebuild.blank_rows import (
+    BlankedColumns,
+    UnselectedRecord,
+    find_first_unselected,
+)
 from exactring.ingest.sources.chunk import Chunk, Mask
 from exactring.job.arrays import Int64Array
 from exactring.numerics.sampling.excluded_records import ExcludedRecords
@@ -64,12 +68,11 @@ class RecordLocator(NamedTuple):
         chunk: Chunk,
         match_included_rows: Callable[[Chunk], Mask],
         rules: ValueRules,
-        blanked_columns: Sequence[str],
+        blanked_columns: BlankedColumns,
     ) -> UnselectedRecord | None:
         """Return the least excluded record with a row in chunk that no recorded exclusion selects.
 
-        match_included_rows applies the recorded exclusions by value. A blank cell in one of
-        blanked_columns shows an erasure.
+        match_included_rows applies the recorded exclusions by value.
         """
         layout = self.layouts[chunk.cursor.source_index]
         if not (layout.has_excluded_rows and self.has_exclusions):

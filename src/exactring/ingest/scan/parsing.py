@@ -22,7 +22,7 @@ from exactring.ingest.keys.selection import (
 from exactring.ingest.plan.new_input import refuse_ambiguous_categories
 from exactring.ingest.plan.read_plan import ReadPlan
 from exactring.ingest.plan.selection_evidence import list_notations
-from exactring.ingest.rebuild.blank_rows import UnselectedRecord
+from exactring.ingest.rebuild.blank_rows import BlankedColumns, UnselectedRecord
 from exactring.ingest.rebuild.record_indices import (
     IncludedRecords,
     RecordLocator,
@@ -87,8 +87,9 @@ class ScanPlan:
         if self.locator is None:
             return None
         names = [x.name for x in self.key_plan.columns if x.compares_keys or x.excludes_missing]
-        names += [] if self.target_plan else [self.label]  # other targets may be missing
-        return self.locator.find_unselected_record(chunk, match_rows, self.read_plan.rules, names)
+        label = None if self.target_plan else self.label  # other targets may be missing
+        blanked = BlankedColumns(names, label)
+        return self.locator.find_unselected_record(chunk, match_rows, self.read_plan.rules, blanked)
 
     def select_records(
         self, chunk: Chunk, refuses_cells: bool = True
