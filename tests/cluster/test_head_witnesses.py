@@ -8,12 +8,17 @@ from msgspec.structs import replace
 
 from exactring.cluster.consensus import adoption
 from exactring.cluster.consensus.head import Evidence, Report, choose_head
+from exactring.cluster.coordinator.witness_reader import WitnessReader
 from exactring.cluster.protocol import MachineState
+from exactring.cluster.settings import CoordinatorSettings, RunSettings
 from exactring.cluster.store import sqlite
 from exactring.cluster.store.backend import StoreError
+from exactring.errors import InputError
 from exactring.storage.backups import voter_records
+from exactring.storage.backups.store import BackupStore
 from exactring.storage.commit_record import EMPTY_HASH, CheckpointId, CommitRecord, MachineId
 from exactring.storage.retained_runs import describe_run, merge_runs
+from tests.support.jobs import build_job
 
 
 def build_record(names, step, epoch=1, **fields):
@@ -113,3 +118,19 @@ def test_resumed_run_of_an_earlier_release_outranks_the_store_of_the_first():
         backup_records=[resumed],
     )
     assert choose_head(evidence).missing_machines == ("c", "d")
+
+
+@pytest.mark.parametrize("has_run", [False, True])
+def test_refused_claim_skips_a_voter_record_only_without_this_job(tmp_path, monkeypatch, has_run):
+    def refuse_claim(*_, **__):
+        raise InputError("the backup has another revision")
+
+    run = RunSettings(job=build_job(steps=20))
+    first, second = (
+        replace(build_record("ab", 5, epoch), settings_hash=run.hash_settings()) for epoch in (1, 2)
+    )
+    if has_run:
+        voter_records.VoterRecords(tmp_path).write_record(first)
+    monkeypatch.setattr(BackupStore, "claim_directory", refuse_claim)
+    reader = WitnessReader(CoordinatorSettings(run=run, run_directory=tmp_path, host="", port=0))
+    assert (second in reader._read_records(tmp_path, second)) == has_run
