@@ -61,17 +61,29 @@ def test_machine_whose_paused_worker_missed_the_replacements_hands_over(tmp_path
         assert list((tmp_path / name).glob("runs/*/checkpoints/step-*12/*.chunks"))
 
 
-def test_machine_that_switches_after_sigterm_hands_over(tmp_path, weeks, monkeypatch):  # noqa: F811
-    machines = weeks.start_machines(*OPTIONS)
-    weeks.run_week(write_job_file(tmp_path / "1.toml"), "first")
+@pytest.mark.parametrize(("step_count", "exit_code"), [(20, 6), (12, 0)])
+def test_machine_that_switches_after_sigterm_hands_over(
+    tmp_path,
+    weeks,  # noqa: F811
+    monkeypatch,
+    step_count,
+    exit_code,
+):
+    machines, job = weeks.start_machines(*OPTIONS), write_job_file(tmp_path / "1.toml", step_count)
+    weeks.run_week(job, "first", "--until-step", 12)
     terminate_machines(machines, 6)
     weeks.start_machines(*OPTIONS, names="cd")
     with weeks.start_week(write_job_file(tmp_path / "2.toml", seed=2), "second"):
         wait_for_status(weeks.url, lambda status: status.state == "finished")
+        command = commands.COMMAND
         monkeypatch.setattr(commands, "COMMAND", [sys.executable, "-c", EARLY_SIGTERM_PROGRAM])
-        # It keeps its vote in the first run, whose other voter is down.
-        assert weeks.start_machines(*OPTIONS, names="a")[0].wait(TIMEOUT_S) == 6
+        # It keeps its vote in the first run, whose other voter is down, unless that has finished.
+        assert weeks.start_machines(*OPTIONS, names="a")[0].wait(TIMEOUT_S) == exit_code
+        monkeypatch.setattr(commands, "COMMAND", command)
     for name in "cd":
         assert list((tmp_path / name).glob("runs/*/checkpoints/step-*12/*.chunks"))
     paths = tmp_path.glob("[cd]/runs/*")
     assert [Replica(path).read_published_record().step for path in paths] == [12, 12]
+    if exit_code == 0:
+        with weeks.start_week(job, "first-with-a-lost-store"):
+            assert wait_for_status(weeks.url, lambda s: s.state == "finished").saved_step == 12
