@@ -107,7 +107,6 @@ class SliceTrainer:
         self._embeddings = EmbeddingGradients(layout, pool, 0)
         self._embedding_lock = threading.Lock()
         self._step = 0
-        self._raise_if_aborted: Callable[[], None] = lambda: None  # that of the current slice
         self._reset(sample_count=0)
 
     @functools.cached_property
@@ -301,12 +300,14 @@ class SliceTrainer:
         while stop_unit != ALL_UNITS and not (self._sampler and row_count):
             stop_unit = wait_for_units(stop_unit)
         self._reset(row_count)
-        self._step, self._raise_if_aborted = step, raise_if_aborted
+        self._step = step
         if self._level_tables.width:  # also for an empty slice, since check_rows needs them
             build_entries(self._level_tables)
             self._checksummed_entries.update_checksums()
         if self._sampler is not None and row_count:
-            self._start_sampled_rows(step, range(row_count), read_rows, prepare_units)
+            self._start_sampled_rows(
+                step, range(row_count), read_rows, prepare_units, raise_if_aborted
+            )
             return
         self._has_dense_sums = False
         add_up_sums(*self._weight_sums)
@@ -314,9 +315,17 @@ class SliceTrainer:
         for index in range(count):
             rows = read_rows(row_count * index // count, row_count * (index + 1) // count)
             self._start_micro_batch(step, rows, is_last=index == count - 1)
+            if index < count - 1:
+                raise_if_aborted()
+                self._accumulate_micro_batch()
 
     def _start_sampled_rows(
-        self, step: int, rows: range, read_rows: _ReadRows, wait_for_units: WaitForUnits
+        self,
+        step: int,
+        rows: range,
+        read_rows: _ReadRows,
+        wait_for_units: WaitForUnits,
+        raise_if_aborted: Callable[[], None],
     ) -> None:
         """Run forward until the kept rows fill most of a micro-batch, and then backward."""
         sampler, capacity = self._sampler, min(len(rows), self._micro_batch_size)
@@ -335,9 +344,12 @@ class SliceTrainer:
                 self._has_dense_sums &= part.start != 0
                 rows = rows[len(part) :]
             self._statistics += sampler.get_statistics()
-            self._raise_if_aborted()
+            raise_if_aborted()
             if sampler.row_count:
                 self._start_micro_batch(step, sampler.get_rows(), is_last=not rows)
+                if rows:
+                    raise_if_aborted()
+                    self._accumulate_micro_batch()
             else:
                 self._micro_batch.clear_gradients()
 
@@ -345,9 +357,6 @@ class SliceTrainer:
         first_sample = self._reserve_embedding_deltas(len(rows.positions))
         is_layered = is_last and self._should_run_layered(len(rows.positions))
         self._micro_batch.start(step, rows, self._embeddings.deltas, first_sample, is_layered)
-        if not is_last:
-            self._raise_if_aborted()
-            self._accumulate_micro_batch()
 
     def _should_run_layered(self, sample_count: int) -> bool:
         if self._is_layered is not None:

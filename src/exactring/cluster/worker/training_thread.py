@@ -1,5 +1,6 @@
 """The training thread, which runs one generation after another, and the chunk service."""
 
+import gc
 from contextlib import suppress
 from functools import partial
 
@@ -107,6 +108,8 @@ class TrainingThread:
         self._thread.submit(report_memory)
 
     def prepare_generation(self, request: protocol.Prepare, send: Send) -> None:
+        if self.plan_relay.defer_call(partial(self.prepare_generation, request, send)):
+            return
         self.cancel_preparation()
         preparation = WorkerPreparation(self._resources, request, self._retained_state, send)
         self._preparation = preparation
@@ -131,6 +134,8 @@ class TrainingThread:
             )
 
     def cancel_preparation(self) -> None:
+        if self.plan_relay.defer_call(self.cancel_preparation):
+            return
         if self._preparation:
             self._preparation.prefetch.close()
         self._preparation = None
@@ -170,6 +175,7 @@ class TrainingThread:
     def _get_engine(self, plan: protocol.Plan, layout: Layout) -> Engine:
         if self._engine is None or self._engine.job != plan.job:
             self._engine = None  # free the old one before allocating
+            gc.collect()
             self._engine = create_engine(self._resources, plan, layout)
         elif plan.failed_check_count != self._failed_check_count or (
             self._engine.trainer.layout is not layout  # the state was dropped
@@ -178,6 +184,7 @@ class TrainingThread:
             prefetcher = source if isinstance(source, PagePrefetcher) else None
             if prefetcher:
                 prefetcher.discard_memory()
+            gc.collect()
             self._engine = create_engine(self._resources, plan, layout, prefetcher)
         else:
             self._engine = reopen_records(self._engine, plan)

@@ -4,6 +4,7 @@ import asyncio
 import hashlib
 import threading
 import zlib
+from collections.abc import Callable
 from contextlib import closing, suppress
 
 from msgspec.structs import replace
@@ -27,9 +28,17 @@ class PlanRelay:
         self._plan_hash, self._content = b"", b""
         self._pending: tuple[protocol.RelayedStart, Receive] | None = None
         self._is_halted = self._has_asked_leader = False
+        self._deferred_calls: list[Callable[[], None]] = []
+
+    def defer_call(self, call: Callable[[], None]) -> bool:
+        """If a start is pending, run call only after it, and return True."""
+        if self._pending:
+            self._deferred_calls.append(call)
+        return self._pending is not None
 
     def expect_plan(self, message: protocol.RelayedStart, send: Send, receive: Receive) -> None:
         """Pass the complete Start to receive once its plan has arrived."""
+        self._end_pending_start()
         self._pending = message, receive
         self._is_halted = self._has_asked_leader = False
         if message.source is None:
@@ -63,13 +72,14 @@ class PlanRelay:
         receive(replace(message.start, plan=zlib.decompress(content)))
         if self._is_halted:
             receive(protocol.Halt())
+        self._end_pending_start()
 
     def observe_message(self, message: protocol.CoordinatorMessage | None) -> None:
         """Keep a pending start in order with the leader's later messages; None is a new session."""
         if isinstance(message, protocol.Halt):
             self._is_halted = True
         elif message is None or isinstance(message, protocol.Survey | protocol.Start):
-            self._pending = None
+            self._end_pending_start()
 
     def serve_plan(self, connection: Connection, request: PlanRequest) -> None:
         """Answer with the plan, which may still be on its way here, or with an empty frame."""
@@ -79,6 +89,11 @@ class PlanRelay:
             )
             content = self._content if has_plan else b""
         connection.send_frame(content)
+
+    def _end_pending_start(self) -> None:
+        self._pending, calls, self._deferred_calls = None, self._deferred_calls, []
+        for call in calls:
+            call()
 
     def _get_timeout_s(self) -> float:
         return SOURCE_TIMEOUT_FACTOR * self._resources.failure_timeout_s

@@ -1,5 +1,6 @@
 """The training state that a worker keeps from one generation to the next."""
 
+import gc
 import threading
 from collections.abc import Iterable, Iterator
 
@@ -145,6 +146,7 @@ class RetainedTrainingState:
         job_hash = hash_job(job)
         if self._state is None or job_hash != self._job_hash:
             self.drop_state()  # before allocating
+            gc.collect()  # closed executors refer to the state, and are in reference cycles
             layout = Layout(job)
             self._job_hash, self._state = job_hash, (layout, HeldState(job, layout))
         return self._state
