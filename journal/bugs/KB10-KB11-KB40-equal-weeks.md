@@ -22,7 +22,7 @@ so first weeks with and without that key give the same profile, and in the secon
 | `Eva Bergman` is deleted, and `Eva Berg`, the shortest name so far, is new | Her name was truncated | The same |
 | She is deleted, and a longest name is new | She has a married name | The same |
 | She is deleted, and `eva.berg@example.com` is new | Her address has changed | The same |
-| New, larger amounts in a column of fractions of several sizes | Keys like `100021.01` with a numeric prefix | The same |
+| New, larger amounts in a column of fractions of several sizes | Copies of keys like `100021.01` with a numeric prefix | Accepted |
 | After a bundle of d4ffc713 or earlier: a second branch `MG`, for a sixth of the numbers of `LN` or for all | Copies under `MG` | Accepted |
 | After such a bundle: a second series of random keys | Hashed copies | Accepted |
 | A new series in a rolling window | A renumbered file | Refused |

@@ -9,4 +9,8 @@ The first fix compared all such columns like keys. The independent test of it fo
 
 **Test.** `test_key_with_a_point_does_not_make_identifiers_amounts` in `tests/ingest/keys/test_changes.py`.
 
-**What remains.** Fractional keys of several sizes that change to other numbers look like new amounts, and get only the warning of fewer records.
+Its second test found that a counter like `2021.00050` has several sizes too, and that weights were taken for keys. So the role decides as well: a weight or target has amounts like a feature, and a column that is only a `--key` is compared whenever an exclusion selects fewer records.
+
+**Cost.** Such a `--key` of real amounts may then be refused.
+
+**What remains.** In an ignored column, or as copies beside the originals, fractional keys of several sizes that change to other numbers look like new amounts.

@@ -7,6 +7,7 @@
 **Fix.** A restated column is compared with the sample that it had before. Where there is none, the keys stay with a warning that counts them: a snapshot then has the bytes of a file of as many new loans, whose absent keys must stay.
 
 The first fix took 90% of each vocabulary for a snapshot. The independent test of that fix found that it erased trained rows for a file of new loans, and changed the hashes of reader 5.
+It also found that a second key like the region made restated new loans a snapshot, as in 20c8de82; the restated column's own comparison now decides.
 
 **Test.** `tests/ingest/keys/test_deleted_borrowers.py`.
 

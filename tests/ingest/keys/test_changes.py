@@ -449,7 +449,23 @@ def test_amounts_with_an_excluded_value_have_no_shape(preparer, roles, later_cel
     amounts = [str(days / 365.25) for days in range(600)]
     prepare_week(preparer, [amounts], "0", **roles)
     assert prepare_week(preparer, [[*amounts, *later_cells]], **roles) == [0]
-    assert prepare_week(preparer, [[*amounts[200:], *later_cells]], **roles) == []
+    if "ignore" in roles:
+        assert prepare_week(preparer, [[*amounts[200:], *later_cells]], **roles) == []
+
+
+def test_weights_with_a_few_fractions_are_amounts(preparer):
+    weights = [str(x / 365.25 + 0.03) if x % 150 == 1 else str(x % 30) for x in range(3000)]
+    assert len(prepare_week(preparer, [weights], "0", weight="id", ignore=[])) == 100
+    assert len(prepare_week(preparer, [weights], ignore=[])) == 100
+
+
+def test_key_whose_fractions_lose_trailing_zeros_is_compared(preparer):
+    keys = format_keys("2021.{:05}", 1, 901)
+    prepare_week(preparer, [keys], keys[EXCLUDED_INDEX])
+    for changed in [key.replace(".", "") for key in keys], [f"{key}5" for key in keys]:
+        with pytest.raises(InputError, match=REFUSAL):
+            prepare_week(preparer, [changed])
+    assert prepare_week(preparer, [format_keys("2021.{:05}", 300, 1500)]) == []
 
 
 def test_fractional_keys_of_several_sizes_may_not_become_text(preparer):

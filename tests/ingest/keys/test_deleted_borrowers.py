@@ -64,3 +64,16 @@ def test_snapshot_without_a_sample_warns_of_the_keys_that_stay(preparer, history
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="new loans may have the same bytes")
 def test_snapshot_without_a_sample_erases_absent_keys(preparer):
     assert prepare_weeks(preparer, "ignored", SNAPSHOT)[0] == 1
+
+
+def test_second_key_does_not_make_restated_new_loans_a_snapshot(preparer):
+    first, second = (
+        build_loans(item).append_column("region", [["north", "south"] * 3000])
+        for item in (range(3000), range(3000, 6000))
+    )
+    filters = [exclude_values("id", "L3")]
+    preparer.prepare_inputs(first, keys=["id", "region"], excluded_filters=filters)
+    result = preparer.prepare_inputs(
+        second, preprocessing=preparer.output, excluded_filters=filters, lifted_exclusions=["id"]
+    )
+    assert "are erased" not in str(result.warnings)

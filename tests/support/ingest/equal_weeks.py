@@ -123,8 +123,8 @@ ACCEPTED = {
     "new short address, or a changed one": build_pair(
         ADDRESSES, delete_erased(ADDRESSES), ["eva.berg@example.com"]
     ),
-    "larger amounts, or tranches with a numeric prefix": build_pair(
-        FRACTIONS, [], [f"42{key}" for _, key in FRACTIONS], BORROWERS
+    "larger amounts, or copies with a numeric prefix": build_pair(
+        FRACTIONS, FRACTIONS, [f"42{key}" for _, key in FRACTIONS], BORROWERS
     ),
     "two whole branches after a released bundle, or copies": build_pair(
         CODES, CODES, [key.replace("LN", "MG") for _, key in CODES], BORROWERS

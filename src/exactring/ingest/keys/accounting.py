@@ -114,7 +114,11 @@ def account_exclusions(
             for x in accounts
             if is_snapshot and x.has_new_misses and x.is_snapshot is not False
         ),
-        tuple(x.column.name for x in accounts if x.has_new_misses and not has_sample),
+        tuple(
+            x.column.name
+            for x in accounts
+            if x.has_new_misses and (x.may_be_snapshot or not has_sample)
+        ),
         tuple(item.column.name for item in accounts if item.has_new_misses and item.has_dates),
         {item.column.name: item.missed_digests for item in accounts},
         {},
@@ -165,6 +169,7 @@ class _ColumnAccount:
         self._is_allowed = column.name in map(normalize_name, options.allow_unmatched)
         self.has_dates = bool(self._total.counts.get("date"))
         self.is_snapshot: bool | None = None  # None without a sample of earlier keys
+        self.may_be_snapshot = False  # although is_snapshot is False
         self.has_new_misses, self.missed_digests = False, NO_ROWS
         self._companions = decode_rows(column.companions)
         if column.unlifted:
@@ -216,8 +221,12 @@ class _ColumnAccount:
         matched = merge_columns([item for item in self._files if item.carried_rows] or self._files)
         profile = stored.profile or extend_profile(KeyProfile(), matched, True)
         is_feature = column.name in self._plan.feature_kinds
-        is_key = not is_feature or column.name in map(normalize_name, self._options.keys)
-        comparison = KeyComparison(column, profile, self._files, total, is_unaccounted, is_key)
+        is_declared = column.name in map(normalize_name, self._options.keys)
+        is_used = self._plan.get_feature_kind(column.name) is not None  # also a weight or duration
+        is_key = is_declared or not is_used
+        comparison = KeyComparison(
+            column, profile, self._files, total, is_unaccounted, is_key, is_declared and not is_used
+        )
         amounts = self._compare_amounts(is_unaccounted, is_key)
         change = comparison.find_inexact_keys(is_feature)
         if has_carried or (has_new_misses and stored.profile):
@@ -277,8 +286,9 @@ class _ColumnAccount:
 
     def compare_lifted_sample(self, profile: KeyProfile | None) -> None:
         """A restated column has lost its earlier profile, and may have its keys in another form."""
-        if self.is_snapshot is None and profile and repeats_most_keys(profile, self._total):
-            self.is_snapshot = True
+        if self.is_snapshot is None and profile:
+            self.is_snapshot = repeats_most_keys(profile, self._total)
+            self.may_be_snapshot = not self.is_snapshot
 
     def _subtract_lifted_records(self, lifted_rows: Rows) -> dict[str, int]:
         """Return the earlier counts without the records that the lifts include again."""

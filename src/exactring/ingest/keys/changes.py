@@ -85,6 +85,7 @@ class KeyComparison:
 
     is_unaccounted says that an exclusion selects fewer records than before, or a value none.
     is_key says that the column identifies records or borrowers, and is not only a feature.
+    is_only_key says that it is a --key, and no feature, weight or target.
     """
 
     def __init__(
@@ -95,9 +96,10 @@ class KeyComparison:
         total: ColumnEvidence,
         is_unaccounted: bool,
         is_key: bool,
+        is_only_key: bool = False,
     ) -> None:
         self._column, self._profile, self._files, self._total = column, profile, files, total
-        self._is_unaccounted, self._is_key = is_unaccounted, is_key
+        self._is_unaccounted, self._is_key, self._is_only_key = is_unaccounted, is_key, is_only_key
         self._patterns = {item.pattern for item in profile.shapes}
         self._counters = {
             pattern: CounterComparison(pattern, profile.shapes, total.shapes)
@@ -262,7 +264,12 @@ class KeyComparison:
         return not (has_values and self._has_identifiers and self._may_have_tranches())
 
     def _may_have_tranches(self) -> bool:
-        """Keys like 100021.01 have one size, unlike amounts. No amount turns into a text either."""
+        """Keys like 100021.01 have one size, unlike amounts. No amount turns into a text either.
+
+        Keys like 2021.00050 lose that size with their zeros, so a --key is compared after a loss.
+        """
+        if self._is_only_key and self._is_unaccounted:
+            return True
         counts = [item.max_row_count for item in self._profile.shapes if item.pattern]
         if max(counts) >= (1 - _MAX_STRAY_SHARE) * sum(counts):
             return True
