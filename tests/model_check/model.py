@@ -58,7 +58,7 @@ class Record(NamedTuple):
     head_step = property(lambda self: self.step)
     public_run_id = property(lambda self: self.run_id)
     settings_hash, is_first, is_resumed, unconfirmed = "", False, False, ()
-    coordination = Coordination()
+    coordination, machine_count = Coordination(), 0
     epoch = property(lambda self: self.order[0])
     job_hashes = property(lambda self: [self.revisions[:i] for i in range(len(self.revisions) + 1)])
     entries = property(lambda self: _build_revised_ledger(self.revisions)[: self.step + 1])
