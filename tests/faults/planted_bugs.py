@@ -131,7 +131,7 @@ def double_segment():
     def describe_gradients(self, layer_index):
         gradients = real_describe(self, layer_index)
         if layer_index == 0 and self.is_faulty:
-            sums = np.zeros(self._layout.dense_parameter_count, np.int64)
+            sums = np.zeros(self.layout.dense_parameter_count, np.int64)
             compute_gradients(gradients, 0, sums)
             return gradients._replace(earlier_sums=sums)
         return gradients
