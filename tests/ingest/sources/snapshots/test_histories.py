@@ -254,7 +254,7 @@ def test_mirror_that_is_written_after_a_later_delta_commit_is_ignored(root, chan
 
 
 @pytest.mark.parametrize("keeps_first_entry", [False, True])
-@pytest.mark.parametrize("change", ["rollback", "deletion"])
+@pytest.mark.parametrize("change", ["rollback", "deletion", "reload"])
 def test_expiry_of_snapshots_hides_no_removal_of_the_last_load(root, change, keeps_first_entry):
     write_deltalake(root, build_loans(0, 10))
     table, uris = mirror_as_iceberg(root), {*DeltaTable(root).file_uris()}
@@ -265,6 +265,10 @@ def test_expiry_of_snapshots_hides_no_removal_of_the_last_load(root, change, kee
     wait_for_next_timestamp()
     if change == "rollback":
         table.manage_snapshots().rollback_to_snapshot(first_id).commit()
+    elif change == "reload":
+        table.delete()
+        wait_for_next_timestamp()
+        table.add_files([*uris])
     else:
         table.delete("id >= 10")
         table.append(build_loans(0, 9).slice(0, 0))  # as an idle streaming job commits

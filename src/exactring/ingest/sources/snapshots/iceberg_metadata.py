@@ -118,7 +118,8 @@ def _date_last_change(metadata: dict[str, Any]) -> tuple[int, int]:
     """Return changed_ms and earliest_source_ms.
 
     A mirror may lag, but not behind its own previous change. An expiry deletes entries of the log,
-    so that change counts only if it made the parent current.
+    so that change counts only if it made the parent current. Otherwise an append takes the time of
+    the metadata file before it.
     """
     if not (log := metadata.get("snapshot-log")):
         return metadata.get("last-updated-ms") or 0, 0
@@ -130,7 +131,12 @@ def _date_last_change(metadata: dict[str, Any]) -> tuple[int, int]:
         return changed_ms, log[-2]["timestamp-ms"]
     summary = current.get("summary") or {}
     adds_files = summary.get("operation") == "append" and int(summary.get("added-data-files", 0))
-    return changed_ms, 0 if adds_files else changed_ms
+    if not adds_files:
+        return changed_ms, changed_ms
+    if current.get("parent-snapshot-id") is None and current.get("sequence-number", 0) <= 1:
+        return changed_ms, 0
+    times_ms = (item["timestamp-ms"] for item in metadata.get("metadata-log") or ())
+    return changed_ms, max((item for item in times_ms if item < changed_ms), default=0)
 
 
 def _list_heads(files: list[MetadataFile]) -> list[MetadataFile]:
