@@ -178,4 +178,4 @@ The [manual](../README.md#manual) describes the present. [`bugs/`](bugs/) has th
 - [two-billion-rows](two-billion-rows.md): The whole job on two billion rows.
 - [superseded-measurements](superseded-measurements.md): Tables of released or replaced code, moved from the manual.
 
-[The new step and the pipeline on real machines](real-machines-step-and-week.md) has the first runs on 64 x 8 cores. [The whole week](whole-week.md) has the run from a table to a bundle, and its audit.
+[The new step and the pipeline on real machines](real-machines-step-and-week.md) has the first runs on 64 x 8 cores. [The whole week](whole-week.md) has the run from a table to a bundle, and its audit. [Phase times](phase-times.md) has a smaller week on one host, with what the corrections since 0.2.0 cost.
