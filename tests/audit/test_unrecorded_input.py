@@ -365,10 +365,23 @@ def test_neither_an_ellipsis_nor_a_declared_value_is_an_erasure(tmp_path, claim,
     notes = ["NA" if claim == "literal value" else "a", "b"] * 20
     source = write_rows(tmp_path / "loans.csv", rows.set_column(2, "note", [notes]))
     options = {"positive_labels": labels[:1], "literal_values": ["NA"], "keys": ["id"]}
-    options |= {"excluded_filters": [exclude_values("note", "c")], "excluded_rows": [(10, 11)]}
+    options |= {
+        "excluded_filters": [exclude_values(x, "c") for x in ("note", "default")],
+        "excluded_rows": [(10, 11)],
+    }
     if "rows" in claim:
         options["excluded_rows"] = [(9, 11)]
     bundle = build_bundle(tmp_path, source, format_version=format_version, **options)
     edit_lineage(bundle, hide_rows)
     with pytest.raises(MismatchError, match="excludes record 10 of"):
         rebuild_dataset(bundle, source, tmp_path / "rebuilt")
+
+
+@pytest.mark.parametrize("format_version", [3, 4])
+def test_a_record_that_was_excluded_by_its_label_may_be_redacted(tmp_path, format_version):
+    rows = build_rows(0).set_column(3, "default", [[None, *[0, 1, 1] * 13]])
+    source, filters = write_rows(tmp_path / "loans.csv", rows), [exclude_values("default", "")]
+    options = {"keys": ["id"], "excluded_filters": filters, "format_version": format_version}
+    bundle, lines = build_bundle(tmp_path, source, **options), source.read_text().splitlines()
+    source.write_text("\n".join([lines[0], ",".join(["REDACTED"] * 4), *lines[2:], ""]))
+    assert rebuild_dataset(bundle, source, tmp_path / "rebuilt").unmatched_sources

@@ -185,9 +185,8 @@ class LineageChecker:
                     column = chunk.take_rows(rows).get_column(name, rules)
                     items = [item for item in self._items if item.column == name]
                     rows = rows[~match_in_other_notations(column, items, self._readings.get(name))]
-        columns = BlankedColumns(
-            self.column_names, normalize_name(self._options.get_first_target())
-        )
+        label = normalize_name(self._options.get_first_target())
+        columns = BlankedColumns(self.column_names, label, self._options.positive_labels)
         if record := find_first_unselected(chunk, rows, start, rules, columns):
             self.unselected_records.add((record, chunk.source_name))
 

@@ -24,7 +24,8 @@ class BlankedColumns(NamedTuple):
     """The columns in which one blank cell shows an erasure."""
 
     excluded_names: Sequence[str]  # those of the exclusions
-    label: str | None  # it must be missing, since a text like + may be a class
+    label: str | None  # without an exclusion it must be missing, since + may be a class
+    positive_labels: Sequence[str]
 
 
 class UnselectedRecord(NamedTuple):
@@ -51,9 +52,10 @@ def _match_blank_rows(chunk: Chunk, rules: ValueRules, columns: BlankedColumns) 
         with suppress(InputError):  # cells that are no text are not blank
             texts, codes = encode_texts(chunk.get_column(name, rules))
             is_match = convert_to_mask(texts.is_null())
-            if name != columns.label:
+            if name in columns.excluded_names:
                 matches = pc.match_substring_regex(texts, _BLANK_PATTERN, ignore_case=True)
-                is_literal = pc.is_in(texts, build_text_array(rules.literal_values))
+                classes = columns.positive_labels if name == columns.label else ()
+                is_literal = pc.is_in(texts, build_text_array([*rules.literal_values, *classes]))
                 is_match = is_match | (convert_to_mask(matches) & ~convert_to_mask(is_literal))
             is_blank |= is_match[codes]
     return is_blank

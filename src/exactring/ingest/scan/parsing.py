@@ -88,7 +88,7 @@ class ScanPlan:
             return None
         names = [x.name for x in self.key_plan.columns if x.compares_keys or x.excludes_missing]
         label = None if self.target_plan else self.label  # other targets may be missing
-        blanked = BlankedColumns(names, label)
+        blanked = BlankedColumns(names, label, self.label_values.positive_labels)
         return self.locator.find_unselected_record(chunk, match_rows, self.read_plan.rules, blanked)
 
     def select_records(
