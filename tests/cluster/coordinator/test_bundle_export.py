@@ -19,6 +19,7 @@ from tests.support.commands import (
     wait_for_progress,
     write_job_file,
 )
+from tests.support.ports import find_free_ports
 from tests.support.s3_server import BUCKET, S3Server, requires_s3
 from tests.support.waiting import wait_until
 
@@ -125,10 +126,15 @@ def test_a_standby_exports_if_the_leader_and_a_machine_die_during_the_export(tmp
         leader, first = start_coordinator(
             stack, job, tmp_path / "leader", *options, "--min-workers", 3
         )
-        wait_until(lambda: list_events(tmp_path / "leader", "term_started"))
-        standby, second = start_coordinator(stack, job, tmp_path / "standby", *options)
-        urls = f"{first},{second}"
-        machines = [start_machine(stack, urls, tmp_path / name, *shared_options) for name in "abc"]
+        address = f"127.0.0.1:{find_free_ports(1)[0]}"
+        urls = f"{first},https://{address}"
+        machines = [start_machine(stack, urls, tmp_path / name, *shared_options) for name in "ab"]
+        # A leader without machines resigns, so the standby starts once it has two.
+        wait_until(lambda: list_events(tmp_path / "leader", "leader_elected"), COMMAND_TIMEOUT_S)
+        standby, _ = start_coordinator(
+            stack, job, tmp_path / "standby", *options, "--listen", address
+        )
+        machines.append(start_machine(stack, urls, tmp_path / "c", *shared_options))
         wait_until(lambda: list_events(tmp_path / "leader", "export_started"), COMMAND_TIMEOUT_S)
         leader.kill()
         machines.pop().kill()
