@@ -474,3 +474,10 @@ def test_fractional_keys_of_several_sizes_may_not_become_text(preparer):
     for change in "LN-{}".format, hash_key, lambda _: "":
         with pytest.raises(InputError, match=REFUSAL):
             prepare_week(preparer, [[*map(change, keys)]])
+
+
+def test_ignored_column_of_mostly_zeros_has_amounts(preparer):
+    zeros, options = ["0"] * 6000, {"ignore": ["id"]}
+    prepare_week(preparer, [["-1", *zeros, *format_keys("{}.25", 1000, 9000, 250)]], -1, **options)
+    later_cells = [*zeros, "5.5", "12.75", "123456.78", "4711"]
+    assert prepare_week(preparer, [later_cells], **options) == []
