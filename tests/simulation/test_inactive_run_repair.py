@@ -123,3 +123,29 @@ def test_leave_of_full_voters_completes_the_adoption_of_their_run():
     world.full_disks.clear()  # their reserved space
     terminate_machines(world, names, notice_s=60)
     assert list_exit_codes(world, names) == [0] * 3
+
+
+@pytest.mark.parametrize(
+    ("is_finished", "is_exported", "exit_code"),
+    [(False, False, 6), (False, True, 6), (True, False, 6), (True, True, 0)],
+)
+def test_finished_job_keeps_three_voters_for_an_adopted_run(is_finished, is_exported, exit_code):
+    world = create_steady_world(6, timeout_s=1.0, step_count=20)
+    destroy_machines(world, list(world.workers)[3:5])
+    run_for(world, 2)
+    terminate_machines(world, list(world.workers)[3:], notice_s=60)
+    run = RetainedRun(
+        run_id="earlier",
+        settings_hash="0" * 64,
+        job_hashes=("0" * 64,),
+        step=1,
+        chain_hash="0" * 64,
+        record_order=(1, 1),
+        holders=() if is_exported else (MachineId("gone", "gone"),),
+        is_finished=is_finished,
+    )
+    get_leader(world)._discovery.catalog.add_runs([run])
+    run_for(world, 1)
+    terminate_machines(world, names := list(world.workers)[:1], notice_s=60)
+    assert list_exit_codes(world, names) == [exit_code]
+    assert len(world.published.record.members) == (3 if exit_code else 2)

@@ -221,7 +221,12 @@ class Handover:
         is_named |= publisher.may_finish_adoption()  # full disks store it only during a leave
         is_replacement = len(staying) + len(names) > record.machine_count
         keeps_voters = {machine.id for machine in staying}.issuperset(record.members)
-        has_enough = len(staying) >= MIN_VOTER_COUNT or record.step >= self._context.last_step
+        # An adopted run has the same voters, and would need both of two.
+        is_final = record.step >= self._context.last_step and all(
+            run.deletion or (run.is_finished and not run.needs_voters)
+            for run in self._state.discovery.catalog.runs
+        )
+        has_enough = len(staying) >= MIN_VOTER_COUNT or is_final
         is_due = self._is_training or has_enough or is_replacement or keeps_voters
         if not (is_named and (is_due or self._prevents_resumption(record.members))):
             return True
