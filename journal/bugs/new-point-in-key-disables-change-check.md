@@ -10,7 +10,7 @@ The first fix compared all such columns like keys. The independent test of it fo
 **Test.** `test_key_with_a_point_does_not_make_identifiers_amounts` in `tests/ingest/keys/test_changes.py`.
 
 Its second test found that a counter like `2021.00050` has several sizes too, and that weights were taken for keys. So the role decides as well: a weight or target has amounts like a feature, and a column that is only a `--key` is compared whenever an exclusion selects fewer records.
-A third test found that an ignored column of mostly zeros was still refused. It has amounts if its fractions have half as many rows as it has distinct keys.
+A third test found that an ignored column of mostly zeros was still refused. It has amounts if most rows have one digit, and most others a fraction. Comparing the fractions' rows with the distinct keys failed for a panel, and after a few weeks.
 
 **Cost.** Such a `--key` of real amounts may then be refused.
 

@@ -481,3 +481,10 @@ def test_ignored_column_of_mostly_zeros_has_amounts(preparer):
     prepare_week(preparer, [["-1", *zeros, *format_keys("{}.25", 1000, 9000, 250)]], -1, **options)
     later_cells = [*zeros, "5.5", "12.75", "123456.78", "4711"]
     assert prepare_week(preparer, [later_cells], **options) == []
+
+
+def test_ignored_key_of_a_panel_with_some_tranches_is_compared(preparer):
+    keys = [f"{key}.1" if index % 30 == 0 else key for index, key in enumerate(NUMBERS)] * 24
+    prepare_week(preparer, [keys], keys[EXCLUDED_INDEX], ignore=["id"])
+    with pytest.raises(InputError, match=REFUSAL):
+        prepare_week(preparer, [[f"LN-{key}" for key in keys]], ignore=["id"])

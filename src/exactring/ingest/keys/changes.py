@@ -266,11 +266,12 @@ class KeyComparison:
         return not (has_values and self._has_identifiers and self._may_have_tranches())
 
     def _has_sparse_amounts(self) -> bool:
-        """Most rows have a whole number like 0, but the fractions suffice for half of the keys."""
-        shapes, key_count = self._profile.shapes, estimate_key_count(self._profile.sample)
-        row_count = sum(x.max_row_count for x in shapes if x.pattern in _FRACTION_PATTERNS)
-        is_minority = 2 * row_count < sum(item.max_row_count for item in shapes)
-        return is_minority and 2 * row_count >= key_count and not self._is_only_key
+        """Most rows have a one-digit number like 0, and most of the others a fraction."""
+        shapes = [item for item in self._profile.shapes if item.pattern]
+        zero_count = sum(x.max_row_count for x in shapes if (x.pattern, x.size) == ("9", 1))
+        other_count = sum(item.max_row_count for item in shapes) - zero_count
+        fraction_count = sum(x.max_row_count for x in shapes if x.pattern in _FRACTION_PATTERNS)
+        return other_count < min(zero_count, 2 * fraction_count) and not self._is_only_key
 
     def _may_have_tranches(self) -> bool:
         """Keys like 100021.01 have one size, unlike amounts. No amount turns into a text either.
