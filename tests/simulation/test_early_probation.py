@@ -1,5 +1,7 @@
 """Machines that restart return although no generation reaches its first step."""
 
+import pytest
+
 from tests.simulation.scaling import count_events, kill_machines
 from tests.simulation.world import run_for
 from tests.support.simulation.gray_failures import get_status, list_quarantined
@@ -35,3 +37,15 @@ def test_machine_that_fails_an_early_probation_stays_out_without_blame():
         restart_machine(world, name)
     assert world.workers[first][0].start is None and world.workers[third][0].start
     assert not list_quarantined(world)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the backoff counts those crashes")
+def test_survivors_start_at_once_after_many_crashes_during_first_steps():
+    world = create_steady_world(MACHINE_COUNT)
+    world.is_ring_stalled, names = True, list(world.workers)
+    for name in names + names[:3]:
+        restart_machine(world, name)
+    start_count = count_events(world, "generation_started")
+    kill_machines(world, [names[3]])
+    run_for(world, 0.5 * world.timeout_s)
+    assert count_events(world, "generation_started") == start_count + 1
