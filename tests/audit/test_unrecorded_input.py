@@ -385,3 +385,15 @@ def test_a_record_that_was_excluded_by_its_label_may_be_redacted(tmp_path, forma
     bundle, lines = build_bundle(tmp_path, source, **options), source.read_text().splitlines()
     source.write_text("\n".join([lines[0], ",".join(["REDACTED"] * 4), *lines[2:], ""]))
     assert rebuild_dataset(bundle, source, tmp_path / "rebuilt").unmatched_sources
+
+
+def test_a_row_without_any_of_several_targets_is_blank(tmp_path):
+    rows = build_rows(0).append_column("prepaid", [[0, 1] * 20])
+    source, filters = write_rows(tmp_path / "loans.csv", rows), [exclude_values("id", "L0")]
+    options = {"label": ["default", "prepaid"], "keys": ["id"], "excluded_filters": filters}
+    bundle, lines = build_bundle(tmp_path, source, **options), source.read_text().splitlines()
+    source.write_text("\n".join([lines[0], "ANON00001,,,,", *lines[2:], ""]))
+    assert rebuild_dataset(bundle, source, tmp_path / "rebuilt").unmatched_sources
+    source.write_text(source.read_text().replace("ANON00001,,,,", "ANON00001,,,,1"))
+    with pytest.raises(MismatchError, match="excludes record 0 of"):
+        rebuild_dataset(bundle, source, tmp_path / "labelled")

@@ -11,7 +11,7 @@ import pyarrow.compute as pc
 from exactring.datasets.manifest import ValueRules
 from exactring.errors import InputError
 from exactring.ingest.sources.chunk import Chunk, Mask, convert_to_mask
-from exactring.ingest.values.text import build_text_array, encode_texts
+from exactring.ingest.values.text import build_text_array, encode_texts, parse_texts
 from exactring.job.arrays import Int64Array
 
 _BLANK_PATTERN = (
@@ -26,6 +26,7 @@ class BlankedColumns(NamedTuple):
     excluded_names: Sequence[str]  # those of the exclusions
     label: str | None  # without an exclusion it must be missing, since + may be a class
     positive_labels: Sequence[str]
+    target_names: Sequence[str] = ()  # instead of label; all of them must be missing
 
 
 class UnselectedRecord(NamedTuple):
@@ -58,4 +59,10 @@ def _match_blank_rows(chunk: Chunk, rules: ValueRules, columns: BlankedColumns) 
                 is_literal = pc.is_in(texts, build_text_array([*rules.literal_values, *classes]))
                 is_match = is_match | (convert_to_mask(matches) & ~convert_to_mask(is_literal))
             is_blank |= is_match[codes]
+    with suppress(InputError):
+        names = [name for name in columns.target_names if name in chunk.table.column_names]
+        if masks := [
+            convert_to_mask(parse_texts(chunk.get_column(x, rules)).is_null()) for x in names
+        ]:
+            is_blank |= np.logical_and.reduce(masks)
     return is_blank

@@ -88,7 +88,8 @@ class ScanPlan:
             return None
         names = [x.name for x in self.key_plan.columns if x.compares_keys or x.excludes_missing]
         label = None if self.target_plan else self.label  # other targets may be missing
-        blanked = BlankedColumns(names, label, self.label_values.positive_labels)
+        targets = [name for name, _ in self.target_plan.list_parsers()] if self.target_plan else []
+        blanked = BlankedColumns(names, label, self.label_values.positive_labels, targets)
         return self.locator.find_unselected_record(chunk, match_rows, self.read_plan.rules, blanked)
 
     def select_records(
