@@ -94,5 +94,6 @@ These parts of the known issues are *not* proved unfixable:
 |---|---|---|
 | Every case, if all coordinators share an `--output` | Use a voter record in or beside it as the backup is used. We had claimed that nothing can be written there. | In it, `--output` would no longer be empty or a bundle. Beside it, a job would need a permission that it does not need today. |
 | A finish without proof and without `--retire-after`, after most disks were replaced under their names | F pauses until `retire`; or L withholds if the record names a backup or store that it lacks. | A choice: 0.2.0 continues in both legal histories without an operator. |
+| Running workers that list a silent second coordinator, on which each attempt blocks for up to 4T. A later test showed steps 600, 100 and 600 | Try each URL on its own schedule. | It was found too late to change the dialer safely. |
 | Workers that were restarted with another `--coordinator`, and the same fixed port | Ask them at their last addresses. | Records have no addresses. |
 | Clocks decide whether an undelivered `stop` binds | A voter stores its own clock with the stop, and reports the age, which the coordinator compares with its uptime. | No time. |

@@ -4,7 +4,7 @@
 
 | How it showed | Cause | Fix |
 |---|---|---|
-| A second run began, or step 1500 became 100, beside a listed coordinator that was up without a head | The question used `/v1/revision`, which needs one | `/v1/known-records` answers in every state |
+| A second run began, or step 1500 became 100, beside a listed coordinator that was up without a head | The question used `/v1/revision`, which needs one | `/v1/known-records` answers in every state. A later test showed that 0.2.0 lacks it, so the old route is the fallback |
 | A second `--resume` replaced a live resumed run | A resume ignored other coordinators | It yields to one that leads with its voters |
 | After a restart without the backup, a leader answered 400 after another had finished; or finished without telling it | Only a takeover compared its options with the record | So does a leader that checks the backup, or lacks proof |
 | The first run returned after a resume by 0.2.0 | Those records name no replaced runs | A later step of a resumed run outranks a run that was not resumed |

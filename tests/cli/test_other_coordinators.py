@@ -1,12 +1,23 @@
 """Coordinators with different control stores learn of each other's runs, ends and stops."""
 
+import asyncio
 import contextlib
 import signal
+import time
+from types import SimpleNamespace
+from unittest.mock import AsyncMock, Mock
 
+import msgspec
 import psutil
 import pytest
 
 from exactring.cluster.client import CoordinatorClient, UnavailableError
+from exactring.cluster.consensus.run_evidence import RunEvidence
+from exactring.cluster.control.events import RECONNECTION_WAIT_S
+from exactring.cluster.coordinator.job_guard import Revision
+from exactring.cluster.coordinator.other_coordinators import OtherCoordinators
+from exactring.cluster.settings import DEFAULT_FAILURE_TIMEOUT_S, RunSettings
+from exactring.cluster.worker.leader import connection
 from tests.support.commands import (
     ENDLESS_STEP_COUNT,
     kill_processes,
@@ -17,7 +28,10 @@ from tests.support.commands import (
     wait_for_status,
     write_job_file,
 )
+from tests.support.jobs import build_job
+from tests.support.ledgers import build_ledger
 from tests.support.ports import find_free_ports
+from tests.support.records import build_history
 from tests.support.waiting import wait_until
 
 pytestmark = pytest.mark.slow
@@ -148,3 +162,30 @@ def test_stop_without_a_voter_is_confirmed_only_by_the_other_coordinator(site):
         run_command("stop", site.urls[0])
         kill_processes([first])
     assert wait_for_status(site.urls[1], lambda s: s.state == "stopped" and s.saved_step)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it tries the URLs in turn")
+def test_silent_coordinator_does_not_delay_a_worker_past_a_new_leaders_wait(monkeypatch):
+    async def open_socket(_self, url, *_):
+        if url == "silent":
+            await asyncio.Event().wait()
+        attempt_times_s.append(time.monotonic())
+        if len(attempt_times_s) == 1:
+            raise ConnectionRefusedError
+
+    settings = SimpleNamespace(coordinator_urls=("leader", "silent"), worker_index=1)
+    resources = Mock(settings=settings, failure_timeout_s=DEFAULT_FAILURE_TIMEOUT_S)
+    attempt_times_s = []
+    monkeypatch.setattr(connection._Dialer, "_open_socket", open_socket)
+    asyncio.run(connection._Dialer(resources, None, int, bool).connect())
+    assert attempt_times_s[1] - attempt_times_s[0] < RECONNECTION_WAIT_S
+
+
+def test_leader_of_an_earlier_release_is_asked_for_its_revision():
+    run, evidence = RunSettings(job=(job := build_job(steps=20))), RunEvidence()
+    record = build_history(job, build_ledger(job)[:6]).record
+    record = msgspec.structs.replace(record, settings_hash=run.hash_settings())
+    routes = {"url/v1/revision": msgspec.json.encode(Revision(record, job))}
+    forwarder = Mock(fetch=AsyncMock(side_effect=lambda url: routes.get(url, b"")))
+    asyncio.run(OtherCoordinators(run, evidence, forwarder, "own")._read_record("url"))
+    assert evidence.list_publications() == [record]

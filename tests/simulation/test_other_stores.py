@@ -8,6 +8,7 @@ import dataclasses
 import pytest
 from msgspec.structs import replace
 
+from exactring.cluster.control.commit.reads import ReadConfirmer
 from exactring.job.spec import Exclusion
 from exactring.storage.commit_record import MachineId
 from tests.simulation.coordinator import Store
@@ -387,3 +388,13 @@ def test_unpublished_first_record_yields_to_the_step_zero_of_the_backup():
     run_for(world, 10)
     assert record.step == 0 and world.published is None
     assert get_status(world).missing_machines == ("x",)
+
+
+def test_read_that_expires_after_the_last_publication_gets_the_step(monkeypatch):
+    world, statuses = create_small_world(3, 100), []
+    wait_for_read(world, 10)
+    monkeypatch.setattr(ReadConfirmer, "receive", lambda *_: None)
+    for _ in range(400):
+        world.coordinators["coordinator-0"].read_status(statuses.append)
+        run_for(world, 0.05)
+    assert {status.saved_step for status in statuses if status.state == "finished"} == {100}

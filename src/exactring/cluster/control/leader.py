@@ -398,6 +398,7 @@ class Leader:
         publisher.finish_recording()
         self._statuses, self._context.skipped_disk_ids = {}, set()
         self._discovery.is_run_tentative = False
+        self._reads.is_head_final = bool(self.published and self._is_head_final(self.published))
         record = publisher.published.record if publisher.published else None
         self._context.published_record = record
         if record:  # the store and the run directory may be restored under this process

@@ -5,7 +5,6 @@ import time
 from contextlib import suppress
 from functools import partial
 
-from exactring.cluster.coordinator.backups import get_backup_path
 from exactring.cluster.coordinator.candidate import Candidate
 from exactring.cluster.coordinator.finished_replay import VOTER_TIMEOUT_FACTOR
 from exactring.cluster.coordinator.storage import EventLog
@@ -15,7 +14,6 @@ from exactring.cluster.store.election import POLL_INTERVAL_S
 from exactring.cluster.validation_log import add_logged_results
 from exactring.errors import ExactringError
 from exactring.job.hashes import hash_job
-from exactring.storage.backups.store import BackupStore
 from exactring.storage.commit_record import History, hash_content
 from exactring.system.background import start_daemon_call
 
@@ -45,9 +43,9 @@ def _read_outcome(settings: CoordinatorSettings, history: History, events: bytes
         return None
     if failure := record.failure:  # another store's leader may have passed it with an edit
         return Status(state="failed", exit_code=failure.exit_code, reason=failure.message)
-    if record.step < run.job.steps or settings.output is not None:
-        return None
-    if (path := get_backup_path(run)) and BackupStore(path).find_newest_step() != record.step:
+    # Only the workers can complete a bundle or a backup, or validate other rows.
+    needs_workers = settings.output or run.options.backup_path or run.validation_inputs
+    if record.step < run.job.steps or needs_workers:
         return None
     status = Status(
         state="finished",
@@ -61,9 +59,7 @@ def _read_outcome(settings: CoordinatorSettings, history: History, events: bytes
         chain_hash=record.chain_hash,
         loss=entry.loss,
     )
-    status = add_logged_results(status, events, record.archives, lambda: history.entries)
-    is_validated = status.best_step is not None and not status.pending_validation_steps
-    return status if is_validated or not run.validation_inputs else None
+    return add_logged_results(status, events, record.archives, lambda: history.entries)
 
 
 def _has_same_job(run: RunSettings, history: History) -> bool:

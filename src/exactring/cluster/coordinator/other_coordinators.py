@@ -13,6 +13,7 @@ from exactring.cluster.consensus.run_evidence import RelayedStop, RunEvidence
 from exactring.cluster.control.events import TICK_INTERVAL_S
 from exactring.cluster.control.leader import Leader
 from exactring.cluster.coordinator.forwarding import Forwarder
+from exactring.cluster.coordinator.job_guard import REVISION_PATH, Revision
 from exactring.cluster.settings import RunSettings
 from exactring.job.hashes import hash_job
 from exactring.storage.commit_record import CommitRecord
@@ -64,11 +65,17 @@ class OtherCoordinators:
         results = await asyncio.gather(*calls)
         return [url for url, is_settled in zip(urls, results, strict=True) if not is_settled]
 
+    async def _fetch_records(self, url: str) -> KnownRecords:
+        """A coordinator of an earlier release has only the revision, and only while it leads."""
+        if content := await self._forwarder.fetch(url + KNOWN_RECORDS_PATH):
+            return msgspec.json.decode(content, type=KnownRecords)
+        content = await self._forwarder.fetch(url + REVISION_PATH)
+        return KnownRecords("", True, [msgspec.json.decode(content, type=Revision).record])
+
     async def _read_record(self, url: str) -> None:
         with suppress(TimeoutError, *DECODE_ERRORS):
             async with asyncio.timeout(REQUEST_TIMEOUT_S):
-                content = await self._forwarder.fetch(url + KNOWN_RECORDS_PATH)
-            known = msgspec.json.decode(content, type=KnownRecords)
+                known = await self._fetch_records(url)
             # A resume replaces a run that has lost its machines, but not one that goes on.
             is_replaced = bool(self._run.expected_ledger) and not known.is_leading
             for record in (

@@ -34,6 +34,7 @@ class ReadConfirmer:
         self._reads: deque[_Read] = deque()
         self._round_number, self._first_round_at_s = 0, context.now_s
         self._confirmed_by: set[MachineId] = set()
+        self.is_head_final = False  # it needs no confirmation, also for reads that came before it
         self.has_failed = False  # a read was not confirmed; the caller resets it
         # The lease shows that no newer leader shares the store, as if that were exclusive.
         self.relies_on_lease = False
@@ -81,7 +82,7 @@ class ReadConfirmer:
         reachable = voters.keys() | self._confirmed_by
         is_possible = self._is_quorum(memberships, reachable)
         while reads and (not is_possible or reads[0].deadline_s <= context.now_s):
-            context.actions.append(AnswerRead(reads.popleft().request_id, False))
+            context.actions.append(AnswerRead(reads.popleft().request_id, self.is_head_final))
             self.has_failed = True
         if reads and reads[0].round_number > self._round_number:
             self._round_number, self._confirmed_by = self._round_number + 1, set()
