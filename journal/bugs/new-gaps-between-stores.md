@@ -15,3 +15,6 @@
 **Tests.** `tests/cli/test_other_coordinators.py`, `tests/simulation/test_other_stores.py`, `test_resumed_run_of_an_earlier_release_outranks_the_store_of_the_first`, `test_old_run_does_not_return_after_a_resume_by_train`, `test_waiting_worker_retries_within_a_new_leaders_wait_for_every_timeout`. The last row has only the tester's script.
 
 **Cost.** After a takeover under `--retire-after`, a change of `--backup` needs one `retire`.
+
+**A test that depended on the phase.** The wait moved a simulated start by 0.2 s, and `test_slow_disk_delays_neither_records_nor_saves_but_archives` failed. Its steps then reached the archive at 25, which waits for the slow disk by design, before a second save.
+It now has the archive at 50, with the same assertions, and passes with both start times.

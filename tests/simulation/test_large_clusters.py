@@ -101,9 +101,13 @@ def test_voters_are_spread_and_lost_ones_are_replaced_without_a_save():
 
 
 def test_slow_disk_delays_neither_records_nor_saves_but_archives():
-    world = create_large_world(20)
+    # The steps must not reach an archive before the slow voter is left out, after 1.5 s.
+    archive_interval = 2 * ARCHIVE_INTERVAL
+    world = create_large_world(20, archive_interval=archive_interval)
     while world.run.options.replicas != 3:
-        world = create_large_world(20, seed=world.clock.random.randrange(1000))
+        world = create_large_world(
+            20, seed=world.clock.random.randrange(1000), archive_interval=archive_interval
+        )
     run_until_event(world, "saved")
     holders = [name for name, (worker,) in world.workers.items() if worker.list_held_chunks()]
     name = next(name for name in list_voters(world) if name in holders)
@@ -111,7 +115,7 @@ def test_slow_disk_delays_neither_records_nor_saves_but_archives():
     world.stalls[name] = now_s, now_s + 12
     run_for(world, 10)
     assert name not in list_voters(world)
-    assert 10 < world.published.record.step < ARCHIVE_INTERVAL
+    assert 10 < world.published.record.step < archive_interval
     assert max(kept_steps) in world.disks[name].chunks
     run_for(world, 20)
     assert world.final_status.saved_step == STEP_COUNT
