@@ -18,3 +18,4 @@
 
 **A test that depended on the phase.** The wait moved a simulated start by 0.2 s, and `test_slow_disk_delays_neither_records_nor_saves_but_archives` failed. Its steps then reached the archive at 25, which waits for the slow disk by design, before a second save.
 It now has the archive at 50, with the same assertions, and passes with both start times.
+Over 40 seeds, the old form also failed on 4 before that change. The new form fails on none, before or after it.
