@@ -4,6 +4,7 @@ import json
 import os
 import shutil
 import signal
+import subprocess
 import urllib.error
 import urllib.request
 from contextlib import ExitStack
@@ -305,6 +306,19 @@ def test_a_ring_replay_is_repeated_after_its_machines_have_exited(
     run = tmp_path / ("run" if keeps_run_directory else "standby")
     arguments = "coordinator", original.bundle, "--run-dir", run, "--listen", "127.0.0.1:0"
     assert run_json_command(*arguments, *options)["verdict"] == "complete"
+
+
+def test_a_repeated_ring_replay_reports_no_results_of_other_validation_rows(original, tmp_path):
+    options = "--exit-when-done", "--parallel-intervals", 1, "--failure-timeout", 2, "--validate"
+    arguments = original.bundle, tmp_path / "run", *options
+    with ExitStack() as stack:
+        coordinator, url = start_coordinator(stack, *arguments, original.holdout)
+        machines = [start_machine(stack, url, tmp_path / x, "--exit-when-done") for x in "ab"]
+        assert [item.wait(COMMAND_TIMEOUT_S) for item in (coordinator, *machines)] == [0, 0, 0]
+        other_rows = original.job.parent / "training.parquet"
+        coordinator, _ = start_coordinator(stack, *arguments, other_rows)
+        with pytest.raises(subprocess.TimeoutExpired):  # it needs its machines
+            coordinator.wait(15)
 
 
 @pytest.mark.parametrize("step", [1, 30])

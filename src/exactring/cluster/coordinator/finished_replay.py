@@ -61,8 +61,7 @@ async def wait_for_finished_replay(
                     return replace(
                         status, state="failed", exit_code=failure.exit_code, reason=failure.message
                     )
-                is_validated = status.best_step is not None and not status.pending_validation_steps
-                if is_last_step and (is_validated or not run.validation_inputs):
+                if is_last_step and not run.validation_inputs:  # the results may be of other rows
                     return status
         deadline_s = time.monotonic() + timeout_s
 
