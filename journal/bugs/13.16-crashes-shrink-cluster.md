@@ -11,9 +11,9 @@
 
 **Tests.** `tests/simulation/test_early_probation.py`, `tests/step/test_aborted_slices.py`.
 
-**Open.** The script still passes only at times. On 32 cores with a load of 50 to 160, four runs gave 10, 1, 0 and 1 steps; the first two had only the first fix. All six machines stayed in the three whose logs were kept.
-Those logs show a third cause. Each generation that ends before its first step doubles the wait for the next, up to T, even if a crash ended it. So a few missed intervals prevent all later ones.
-The last test of `test_early_probation.py` is an expected failure for that. It passes if `RecoveryTimers.is_backing_off` counts from the generation's start. That change has not had the seeded simulations.
+**A third cause.** The script still passed only at times. On 32 cores with a load of 50 to 160, four runs gave 10, 1, 0 and 1 steps; the first two had only the first fix. All six machines stayed in the three whose logs were kept.
+Each generation that ended before its first step doubled the wait for the next, up to T, even if a crash ended it. So a few missed intervals prevented all later ones.
+The wait now counts from the generation's start (the last test of `test_early_probation.py`). One run then gave 12 steps, but missed no interval, so it did not exercise that wait.
 The script also measures a step only once, so a rising load leaves no room for a change and a step.
 
 **Cost.** A joiner that waits for a long first step runs its probation twice.

@@ -1,7 +1,5 @@
 """Machines that restart return although no generation reaches its first step."""
 
-import pytest
-
 from tests.simulation.scaling import count_events, kill_machines
 from tests.simulation.world import run_for
 from tests.support.simulation.gray_failures import get_status, list_quarantined
@@ -39,7 +37,6 @@ def test_machine_that_fails_an_early_probation_stays_out_without_blame():
     assert not list_quarantined(world)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the backoff counts those crashes")
 def test_survivors_start_at_once_after_many_crashes_during_first_steps():
     world = create_steady_world(MACHINE_COUNT)
     world.is_ring_stalled, names = True, list(world.workers)

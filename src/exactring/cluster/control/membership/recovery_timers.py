@@ -17,16 +17,16 @@ class RecoveryTimers:
         self._context, self._roster = context, roster
         self._idle_since_s = context.now_s  # the term's start, or the last generation's end
         self._incomplete_since_s: float | None = None
-        self._failed_start_count = 0
+        self._failed_start_count, self._last_start_s = 0, context.now_s
 
     def record_generation_end(self, generation: Generation) -> None:
-        self._idle_since_s = self._context.now_s
+        self._idle_since_s, self._last_start_s = self._context.now_s, generation.started_at_s
         self._failed_start_count = 0 if generation.is_training else self._failed_start_count + 1
 
     @property
     def is_backing_off(self) -> bool:
-        """Generations keep failing before their first step, and the next must wait."""
-        waited = (self._context.now_s - self._idle_since_s) / self._context.timeout_s
+        """Generations keep failing before their first step, so their starts are spaced out."""
+        waited = (self._context.now_s - self._last_start_s) / self._context.timeout_s
         retry_delay = min(1, FIRST_RETRY_DELAY * 2 ** min(self._failed_start_count, 9))
         return self._failed_start_count > 1 and waited < retry_delay
 
