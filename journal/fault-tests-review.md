@@ -42,6 +42,9 @@ It did not read the tests of ingest, audit, scoring and the object store, except
 | The simulated coordinator, ring and worker | As strict: they follow the protocol. A lease check writes nothing, so each stored epoch must rise again. |
 | The five expected failures of `test_skipped_voters.py` | They moved to `test_other_stores.py`. Two remain expected failures without a backup. |
 
+A later change moved the first archive of `test_slow_disk_delays_neither_records_nor_saves_but_archives` from step 25 to 50. A reviewer who did not write it accepted it: the assertions are the same,
+and with the earlier interval 16 seeds gave equal steps before and after the change that made it fail. The earlier form already failed on 4 of 40 seeds.
+
 ## Tests that replace reproduction scripts
 
 Each passes on today's code.
