@@ -281,3 +281,27 @@ def test_expiry_of_snapshots_hides_no_removal_of_the_last_load(root, change, kee
     assert len(table.scan().to_arrow()) == 10
     with pytest.raises(InputError, match="two histories that disagree"):
         read_rows(root)
+
+
+@pytest.mark.parametrize("cause", ["short metadata-log", "format 1", "no snapshot-log"])
+def test_mirror_has_no_lag_that_its_metadata_does_not_bound(root, cause):
+    """The Iceberg table was emptied, and reloaded with the files of an earlier Delta version."""
+    write_deltalake(root, build_loans(0, 10))
+    uris = DeltaTable(root).file_uris()
+    write_deltalake(root, build_loans(10, 20), mode="append")
+    wait_for_next_timestamp()
+    properties = {
+        "short metadata-log": {"write.metadata.previous-versions-max": "1"},
+        "format 1": {"format-version": "1"},
+    }
+    (table := mirror_as_iceberg(root, **properties.get(cause, {}))).delete()
+    wait_for_next_timestamp()
+    table.add_files(uris)
+    expired_ids = [item.snapshot_id for item in table.snapshots()[:-1]]
+    table.maintenance.expire_snapshots().by_ids(expired_ids).commit()
+    if cause == "no snapshot-log":  # the field is optional
+        metadata = json.loads((path := parse_uri(table.metadata_location)).read_text())
+        path.write_text(json.dumps(metadata | {"snapshot-log": []}))
+    assert len(table.scan().to_arrow()) == 10
+    with pytest.raises(InputError, match="two histories that disagree"):
+        read_rows(root)

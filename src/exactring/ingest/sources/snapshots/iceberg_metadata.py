@@ -119,10 +119,11 @@ def _date_last_change(metadata: dict[str, Any]) -> tuple[int, int]:
 
     A mirror may lag, but not behind its own previous change. An expiry deletes entries of the log,
     so that change counts only if it made the parent current. Otherwise an append takes the time of
-    the metadata file before it.
+    the metadata file before it. Without that time, it has no lag.
     """
     if not (log := metadata.get("snapshot-log")):
-        return metadata.get("last-updated-ms") or 0, 0
+        updated_ms = metadata.get("last-updated-ms") or 0
+        return updated_ms, updated_ms if metadata.get("snapshots") else 0
     snapshots = {item["snapshot-id"]: item for item in metadata.get("snapshots") or ()}
     changed_ms, current = log[-1]["timestamp-ms"], snapshots.get(log[-1]["snapshot-id"], {})
     if changed_ms > current.get("timestamp-ms", 0):  # a rollback
@@ -133,10 +134,10 @@ def _date_last_change(metadata: dict[str, Any]) -> tuple[int, int]:
     adds_files = summary.get("operation") == "append" and int(summary.get("added-data-files", 0))
     if not adds_files:
         return changed_ms, changed_ms
-    if current.get("parent-snapshot-id") is None and current.get("sequence-number", 0) <= 1:
+    if current.get("parent-snapshot-id") is None and current.get("sequence-number") == 1:
         return changed_ms, 0
     times_ms = (item["timestamp-ms"] for item in metadata.get("metadata-log") or ())
-    return changed_ms, max((item for item in times_ms if item < changed_ms), default=0)
+    return changed_ms, max((item for item in times_ms if item < changed_ms), default=changed_ms)
 
 
 def _list_heads(files: list[MetadataFile]) -> list[MetadataFile]:
