@@ -8,11 +8,13 @@ import pytest
 
 from exactring.errors import ExactringError, InputError
 from exactring.object_store import operations, parse_path
-from exactring.saved_state.outputs import write_output_file
+from exactring.saved_state import bundle_writer
+from exactring.saved_state.outputs import write_bundle_directory, write_output_file
 from tests.support.object_store.object_store_writers import (
     read_objects,
     write_bundle,
     write_dataset,
+    write_files,
 )
 from tests.support.s3_server import BUCKET, requires_s3
 
@@ -151,6 +153,43 @@ def test_delayed_request_spares_a_leftover_with_the_bytes_of_the_winner(server, 
         lambda: write_dataset(output, 2),
     )
     assert results == [read_objects(output)]
+
+
+def write_streamed_bundle(output, number):
+    with write_bundle_directory(output) as writer:
+        files = {"model.safetensors": bytes([number]) * bundle_writer.PART_BYTES}
+        writer.write_file(*files, files.values())
+        return files | write_files(writer.directory, ["bundle.json", "SHA256SUMS"], bytes([number]))
+
+
+@pytest.mark.parametrize("interruption_count", [1, 2])
+def test_delayed_upload_spares_a_streamed_file_with_the_bytes_of_a_leftover(
+    server, interruption_count
+):
+    def write_incomplete_bundle(number):
+        inject_fault = server.inject_fault
+        server.inject_fault = lambda request: (
+            (403, "AccessDenied") if request.kind == "PUT" and "SHA256SUMS" in request.key else None
+        )
+        with pytest.raises(ExactringError):
+            write_streamed_bundle(output, number)
+        server.inject_fault = inject_fault
+
+    def write_winner():
+        if interruption_count == 2:
+            write_incomplete_bundle(3)
+        return write_streamed_bundle(output, 2)
+
+    output = parse_path(f"s3://{BUCKET}/streamed-{interruption_count}")
+    write_incomplete_bundle(2)
+    results = run_interleaved(
+        server,
+        lambda request: request.kind == "COMPLETE" and request.key.endswith("safetensors"),
+        lambda: write_streamed_bundle(output, 1),
+        write_winner,
+    )
+    is_intact = results == [read_objects(output)]  # pytest would print a diff of 16 MiB
+    assert is_intact
 
 
 @pytest.mark.xfail(

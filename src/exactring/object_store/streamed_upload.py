@@ -17,6 +17,7 @@ from exactring.object_store.client import (
 from exactring.object_store.operations import WRITER_KEY, ObjectName, ObjectVersion, read_range
 
 MAX_PART_COUNT = 10_000
+MIN_PART_BYTES = 5 << 20  # of all parts but the last
 _DIGEST_ERROR_CODES = "BadDigest", "InvalidDigest", "XAmzContentSHA256Mismatch"
 
 

@@ -1,13 +1,14 @@
 """Writing the large files of a bundle in one pass (journal/streamed-export.md)."""
 
 import itertools
+import secrets
 from collections.abc import Iterable, Iterator
 from concurrent.futures import Future, wait
 from pathlib import Path
 
 from exactring.engines.parallel import OrderedPool
 from exactring.object_store.exclusive_upload import DirectoryUpload
-from exactring.object_store.streamed_upload import MAX_PART_COUNT
+from exactring.object_store.streamed_upload import MAX_PART_COUNT, MIN_PART_BYTES
 from exactring.system.background import start_daemon_call
 from exactring.system.files import create_directory, replace_durably, sync_file
 from exactring.system.hashing import BackgroundHash
@@ -80,9 +81,19 @@ class BundleWriter:
         if len(first_part := next(parts, b"")) < min(MIN_STREAMED_BYTES, PART_BYTES):
             self._store_file(name, [first_part])
             return
-        stream, items = self._upload.start_stream(name), itertools.chain([first_part], parts)
+        stream, items = self._upload.start_stream(name), _randomize_parts(first_part, parts)
         with OrderedPool(_UPLOAD_THREAD_COUNT) as pool:
             list(pool.map_items(lambda item: stream.upload_part(*item), enumerate(items)))
+
+
+def _randomize_parts(first_part: bytes, parts: Iterator[bytes]) -> Iterator[bytes]:
+    """End the first part at a random offset, so that each upload of equal bytes has its own ETag.
+
+    A delayed request of an earlier command is conditional on the ETag of a leftover.
+    """
+    offset = len(first_part) - secrets.randbelow(max(1, len(first_part) - MIN_PART_BYTES))
+    second_part = first_part[offset:] + next(parts, b"")
+    return itertools.chain(filter(None, (first_part[:offset], second_part)), parts)
 
 
 def _join_parts(contents: Contents) -> Iterator[bytes]:
