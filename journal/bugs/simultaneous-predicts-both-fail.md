@@ -8,4 +8,4 @@
 
 **Test.** `test_one_of_two_simultaneous_commits_succeeds` and `test_marker_is_removed_after_a_refused_copy_whose_first_attempt_was_throttled`.
 
-**Cost.** One more listing for each commit. A loser's copy that got no answer still leaves its marker, since it may add a part later.
+**Cost.** One more listing for each commit. A loser's copy that got no answer still left its marker, until [a later fix](loser-leaves-its-marker.md).

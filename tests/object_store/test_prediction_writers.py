@@ -221,6 +221,56 @@ def test_marker_stays_after_a_refused_copy_whose_first_attempt_may_still_end(
     assert read_keys(server, output) is None
 
 
+@pytest.mark.parametrize("paused_index", range(8))
+def test_commit_with_an_unanswered_copy_leaves_no_marker_in_the_output_of_an_earlier_one(
+    server, root, write_scores, monkeypatch, paused_index
+):
+    """The second commit begins at one of the first one's requests after its copies."""
+    write_scores(output := root / "scores.parquet", 0)
+    commit_objects, check_targets = (
+        prediction_objects.commit_objects,
+        prediction_objects._check_targets,
+    )
+    is_staged, has_copied, may_commit, has_started = Event(), Event(), Event(), Event()
+    counter, futures = itertools.count(), {}
+
+    def commit_in_turn(*arguments):
+        if not is_staged.is_set():
+            is_staged.set()
+            may_commit.wait(120)
+        commit_objects(*arguments)
+
+    def check_and_notify(*arguments):
+        listed = check_targets(*arguments)
+        has_copied.set()
+        return listed
+
+    def delay_request(request):
+        if has_copied.is_set() and next(counter) == paused_index:
+            may_commit.set()
+            has_started.wait(120)
+        is_copy = request.kind == "PUT" and "/scores.parquet/part-" in request.key
+        if is_copy and may_commit.is_set() and not futures["first"].done():
+            has_started.set()
+            futures["first"].exception(120)
+            return "drop_request"
+        return None
+
+    monkeypatch.setattr(prediction_objects, "commit_objects", commit_in_turn)
+    monkeypatch.setattr(prediction_objects, "_check_targets", check_and_notify)
+    server.inject_fault = delay_request
+    with ThreadPoolExecutor() as executor:
+        futures["second"] = executor.submit(write_scores, output, 2)
+        futures["second"].add_done_callback(lambda _: has_started.set())
+        assert is_staged.wait(120)
+        futures["first"] = executor.submit(write_scores, output, 1)
+        futures["first"].add_done_callback(lambda _: may_commit.set())
+    second_error = futures["second"].exception()
+    assert isinstance(second_error, InputError | None)
+    assert futures["first"].exception() is None
+    assert read_keys(server, output) == futures["first" if second_error else "second"].result()
+
+
 def test_marker_is_removed_after_a_refused_copy_whose_first_attempt_was_throttled(
     server, root, write_scores
 ):

@@ -5,7 +5,7 @@ directory, and a task looks for the marker after its upload, so one of them disc
 """
 
 import logging
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable, Set
 from pathlib import Path
 
 from exactring.errors import ExactringError
@@ -37,11 +37,11 @@ def upload_temporary_file(path: S3Path, source: Path) -> None:
     try:
         upload_checked_file(path, source)
     finally:
-        if not _has_marker(path.parent):
+        if not is_directory_open(path.parent):
             discard_object(path)
 
 
-def _has_marker(directory: S3Path) -> bool:
+def is_directory_open(directory: S3Path) -> bool:
     try:
         return bool((directory / _MARKER_NAME).stat().st_size)
     except FileNotFoundError:
@@ -70,11 +70,17 @@ def discard_objects(paths: Iterable[S3Path]) -> int:
         return list(executor.map(discard_object, paths)).count(False)
 
 
-def discard_directories(root: S3Path, kept: S3Path | None = None) -> None:
-    """Discard root, or all directories below it but kept. Raises other errors of the store."""
+def discard_directories(root: S3Path, list_kept: Callable[[], Set[S3Path]] = frozenset) -> None:
+    """Discard root, or all directories below it but list_kept(). Raises other errors of the store.
+
+    list_kept is called again once the others are closed. So a command that adds its directory to
+    that result, and then finds it open, keeps its objects.
+    """
 
     def list_paths() -> list[S3Path]:
-        return [path for path in list_temporary_objects(root) if path.parent != kept]
+        paths = list_temporary_objects(root)
+        kept = list_kept()
+        return [path for path in paths if path.parent not in kept]
 
     try:
         paths = list_paths()
@@ -83,6 +89,10 @@ def discard_directories(root: S3Path, kept: S3Path | None = None) -> None:
     if markers := [path for path in paths if path.name == _MARKER_NAME]:
         discard_objects(markers)
         paths = list_paths()
+        opened = {
+            path.parent for path in paths if path.name == _MARKER_NAME and path not in markers
+        }
+        paths = [path for path in paths if path.parent not in opened]
     if emptied_count := discard_objects(paths):
         _logger.warning(
             "%d intermediate objects below %s/ were emptied, because s3:DeleteObject is denied",

@@ -22,6 +22,7 @@ from exactring.object_store.operations import copy_object, is_first_attempt_refu
 from exactring.object_store.temporary_objects import (
     discard_directories,
     is_deletion_allowed,
+    is_directory_open,
     list_temporary_objects,
 )
 from exactring.system.background import ThreadExecutor
@@ -52,7 +53,7 @@ def commit_objects(
         _list_contents(_list_objects(output)) == _list_contents(sources)
         and not output.is_nonempty_object()
     ):
-        discard_directories(directory.parent, directory)
+        _discard_other_sources(directory, output)
     elif is_deletion_allowed(output):
         _replace_objects(sources, output)
     else:
@@ -76,6 +77,7 @@ def _replace_objects(sources: Sequence[S3Path], output: S3Path) -> None:
     try:
         markers = {*_split_markers(_list_objects(output))[0]} - {marker}
         is_overtaken = max(_list_writers(markers), default="") > writer
+        is_overtaken = is_overtaken or not is_directory_open(directory)
         if is_overtaken:
             discard_directories(directory)
         if is_overtaken or not _has_sources(sources):
@@ -96,7 +98,7 @@ def _replace_objects(sources: Sequence[S3Path], output: S3Path) -> None:
         if has_sources:
             raise
         raise build_conflict_error(output) from None
-    discard_directories(directory.parent, directory)
+    _discard_other_sources(directory, output)
     writers = {path.name.partition("-")[0] for path in markers}
     replaced |= {path for path in listed if path.stem.rpartition("-")[2] in writers}
     _delete_objects(replaced)
@@ -129,11 +131,21 @@ def _create_objects(sources: Sequence[S3Path], output: S3Path, empty_part: bytes
     is_complete = listed == {marker, *targets}
     if (actual := marker.read_bytes()) != content and not (is_complete and actual == empty_part):
         raise _build_permission_error(output)
-    discard_directories(sources[0].parent.parent, sources[0].parent)
+    _discard_other_sources(sources[0].parent, output)
     _copy_objects(sources, targets, set())
     if {*_check_targets(sources, targets, output)} != {marker, *targets}:
         raise build_conflict_error(output)
     marker.write_bytes(empty_part)
+
+
+def _discard_other_sources(directory: S3Path, output: S3Path) -> None:
+    """Spare the commits that have a marker, which a failed copy might leave in output."""
+
+    def list_kept() -> set[S3Path]:
+        names = map(_read_directory_name, _split_markers(_list_objects(output))[0])
+        return {directory, *(directory.parent / name for name in names if name)}
+
+    discard_directories(directory.parent, list_kept)
 
 
 def _list_objects(output: S3Path) -> list[S3Path]:
