@@ -1,11 +1,20 @@
-# A killed `prepare` leaves its parts in an `s3://` output (open)
+# A killed `prepare` left plain keys in an `s3://` output (narrowed)
 
-**Found by** the review of part names. Parts with plain keys stay until the next commit there.
+**Found by** the review of part names. The parts stayed until the next commit there, also those of input that the later checks would have refused.
 
-**Cause.** Tasks upload parts to their final names, and a repetition resumes from them.
+**Cause.** Tasks upload parts to their final names, and a killed process, or one without its store, deletes nothing.
 
-**Fix.** None. A killed process, or one without its store, deletes nothing. Another prefix would only move the keys, and cost a copy of the dataset; encrypting them would need a second pass. The task objects, which have raw categories, are now encrypted (10.20).
+**Fix.** The tasks encrypt the parts of key files. Each part's cipher key is derived from its name and the secret in the work directory, and the commit stores it in `parts.json`. So there is no second pass, a repeated task stores equal bytes, and no hash changes.
+A secret in memory alone was no option: the manual promises that a repetition resumes, which needs the parts. The work directory has raw values anyway. The parts of records stay plain: they have no key and no raw category.
 
-**Test.** `test_killed_command_leaves_no_part`, an expected failure.
+**Test.** `test_killed_command_leaves_no_readable_key_and_resumes_from_its_parts` failed before.
 
-**Cost.** None.
+**Cost.** AES over the key files, and one more pass over each such part in `TMPDIR`; not timed. Earlier releases refuse the new `parts.json`, and another program that reads `keys-K.txt` from parts must decrypt them.
+
+## What remains
+
+A command that ends during its last uploads, after every check has passed, leaves `parts.json` and the vocabularies. The manifest goes last, so that no reader accepts an incomplete dataset.
+Take a command that is killed just before that upload, and one that is not. The second dataset must be readable, and the two prefixes differ only in the manifest. So a secret would have to be in the manifest.
+But the manifest's bytes give the dataset hash, and depend only on the rows and options. Its metadata could hold one, but a copy to a directory drops that, and some stores keep none.
+
+`test_command_that_loses_the_store_at_its_manifest_leaves_no_readable_key` is the expected failure.

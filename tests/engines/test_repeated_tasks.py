@@ -12,6 +12,7 @@ import pyarrow.parquet as pq
 import pytest
 
 from exactring import api
+from exactring.datasets.parts import DatasetFile, list_part_names, read_part_table
 from exactring.engines import shared_files, task_runner
 from exactring.engines.engine import LocalEngine
 from exactring.engines.task_files import read_sections, write_task_file
@@ -146,28 +147,70 @@ def test_object_that_cannot_be_discarded_has_no_readable_value(server, inputs, o
         assert pa.Codec("zstd").compress(b"", asbytes=True)[:4] not in content
 
 
+@pytest.fixture
+def keys(inputs, monkeypatch):
+    """Some keys of the input, which is large enough for parts."""
+    monkeypatch.setattr("exactring.ingest.encode.part_writer.MIN_PARTED_DATASET_BYTES", 0)
+    pq.write_table(table := build_rows(9, 20_000), inputs / "3.parquet")
+    return table["id"].to_pylist()[::1000]
+
+
+def find_stored_keys(output, keys):
+    """Return those of keys that the objects of output have, as such or through parts.json."""
+    contents = [path.read_bytes() for path in output.rglob("*") if path.is_file()]
+    if (output / "parts.json").is_file():
+        extents = read_part_table(output)["keys-0.txt"]
+        size = sum(extent.byte_count for extent in extents)
+        contents.append(DatasetFile(output / "keys-0.txt", size, extents).read_range(0, size))
+    return [key for key in keys if any(f"{key}\n".encode() in content for content in contents)]
+
+
+def interrupt_command(*_):
+    raise KeyboardInterrupt
+
+
+@requires_s3
+@pytest.mark.parametrize("create_engine", [LocalEngine, ThreadCluster])
+def test_killed_command_leaves_no_readable_key_and_resumes_from_its_parts(
+    server, inputs, output, keys, monkeypatch, create_engine
+):
+    monkeypatch.setattr(task_runner, "is_checkpoint_due", lambda *_: True)
+    with (
+        monkeypatch.context() as patch,
+        create_engine(2) as engine,
+        pytest.raises(KeyboardInterrupt),
+    ):
+        patch.setattr("exactring.ingest.prepare.write_lineage", interrupt_command)
+        prepare_dataset(inputs, output, OPTIONS, Dialect(), engine)
+    assert (names := {path.name for path in output.glob("part-*")})
+    assert find_stored_keys(output, keys) == []
+    server.reset_faults()
+    with create_engine(2) as engine:
+        prepare_dataset(inputs, output, OPTIONS, Dialect(), engine)
+    assert names <= list_part_names(output)
+    assert names.isdisjoint(Path(x.key).name for x in server.requests if x.kind == "PUT")
+    assert find_stored_keys(output, keys) == keys
+
+
 @requires_s3
 @pytest.mark.xfail(
     strict=True,
     raises=AssertionError,
-    reason="a killed command deletes nothing, and its parts are what a repetition resumes from",
+    reason="one upload before its manifest, a dataset has all of its other files",
 )
-def test_killed_command_leaves_no_part(server, inputs, output, monkeypatch):
-    def interrupt_command(*_):
-        raise KeyboardInterrupt
-
-    monkeypatch.setattr("exactring.ingest.encode.part_writer.MIN_PARTED_DATASET_BYTES", 0)
-    monkeypatch.setattr("exactring.ingest.prepare.write_lineage", interrupt_command)
-    pq.write_table(build_rows(9, 20_000), inputs / "3.parquet")
-    with LocalEngine(2) as engine, suppress(KeyboardInterrupt):
+def test_command_that_loses_the_store_at_its_manifest_leaves_no_readable_key(
+    server, inputs, output, keys, monkeypatch
+):
+    monkeypatch.setattr("botocore.retries.standard.ExponentialBackoff.delay_amount", lambda *_: 0)
+    server.inject_fault = lambda request: (
+        (500, "InternalError") if request.kind == "PUT" and "manifest" in request.key else None
+    )
+    with LocalEngine(2) as engine, pytest.raises(ExactringError):
         prepare_dataset(inputs, output, OPTIONS, Dialect(), engine)
-    assert not list(output.glob("part-*"))
+    assert find_stored_keys(output, keys) == []
 
 
 def test_command_continues_on_another_engine_after_its_first_pass(inputs, tmp_path, monkeypatch):
-    def interrupt_command(*_):
-        raise KeyboardInterrupt
-
     monkeypatch.setattr(task_runner, "MAX_READ_FILE_COUNT", 2)
     monkeypatch.setattr(task_runner, "is_checkpoint_due", lambda *_: True)
     expected = api.prepare(inputs, tmp_path / "expected", label=OPTIONS)

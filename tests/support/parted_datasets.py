@@ -78,8 +78,10 @@ def build_rows(row_count, seed=0, target_kinds=(), has_weights=False, numeric_co
 
 def plan_parts(output, root, rows):
     (root / STAGED_DATASET_NAME).mkdir(exist_ok=True)
-    name_prefix = read_part_owner(root).name_prefix
-    plan = PartPlan(output, root, rows.preprocessing, len(rows.keys), {"id": "text"}, name_prefix)
+    owner, key_types = read_part_owner(root), {"id": "text"}
+    plan = PartPlan(
+        output, root, rows.preprocessing, len(rows.keys), key_types, owner.name_prefix, owner.secret
+    )
     return pickle.loads(pickle.dumps(plan))
 
 

@@ -18,6 +18,7 @@ from exactring.object_store import S3Path, StoreUnavailableError, is_regular_fil
 from exactring.object_store.client import PROBE_LIMITS
 from exactring.object_store.operations import ObjectVersion, read_range, read_version
 from exactring.system.decoding import DECODE_ERRORS
+from exactring.system.encryption import apply_cipher
 
 PARTS_NAME = "parts.json"
 PART_NAME_PATTERN = r"part-[0-9a-f]{64}\.bin"
@@ -29,6 +30,7 @@ class Extent(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields
     name: Annotated[str, msgspec.Meta(pattern=rf"^{PART_NAME_PATTERN}\Z")]
     file_offset: Annotated[int, msgspec.Meta(ge=0, lt=1 << 62)]
     byte_count: Annotated[int, msgspec.Meta(gt=0)]
+    cipher_key: Annotated[str, msgspec.Meta(pattern=r"^([0-9a-f]{64})?\Z")] = ""  # of that file
 
 
 PartTable = dict[str, list[Extent]]  # each file is the concatenation of its extents
@@ -45,6 +47,15 @@ def read_part_table(directory: Path) -> PartTable:
         raise InputError(f"cannot read dataset file: {error}") from error
     except DECODE_ERRORS as error:
         raise InputError(f"dataset file {path} was altered: {error}") from error
+
+
+def encode_part_table(table: PartTable) -> bytes:
+    """An extent without cipher_key has three elements."""
+    rows = {
+        name: [msgspec.structs.astuple(e)[: 4 if e.cipher_key else 3] for e in extents]
+        for name, extents in table.items()
+    }
+    return msgspec.json.encode(rows) + b"\n"
 
 
 def list_part_names(directory: Path) -> set[str]:
@@ -90,9 +101,12 @@ class DatasetFile:
             if self._part_directory and not is_regular_file(path):
                 path = self._part_directory / extent.name
             try:
-                contents.append(self._read_file_range(path, file_offset, size))
+                content = self._read_file_range(path, file_offset, size)
             except OSError as error:
                 raise InputError(f"cannot read dataset file {path}: {error}") from error
+            if extent.cipher_key:
+                content = apply_cipher(bytes.fromhex(extent.cipher_key), content, b"", file_offset)
+            contents.append(content)
             offset += size
         return b"".join(contents)
 

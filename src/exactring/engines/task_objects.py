@@ -17,13 +17,13 @@ from typing import Any
 import msgspec
 import numpy as np
 import pyarrow as pa
-from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
 from numpy.typing import NDArray
 
 from exactring.object_store import S3Path, StoreUnavailableError
 from exactring.object_store.client import MAX_ATTEMPT_COUNT
 from exactring.object_store.operations import ObjectVersion, read_range
 from exactring.object_store.temporary_objects import upload_temporary_file
+from exactring.system.encryption import apply_cipher
 from exactring.system.files import open_output
 
 Arrays = Sequence[NDArray[Any]]
@@ -58,11 +58,6 @@ def get_secrets(directory: Path) -> dict[Path, bytes]:
     return {key: secret for key, secret in _secrets.copy() if key == directory}
 
 
-def _apply_cipher(secret: bytes, nonce: bytes, content: bytes) -> bytes:
-    """Encrypt or decrypt content."""
-    return Cipher(algorithms.AES(secret), modes.CTR(nonce)).encryptor().update(content)
-
-
 def upload_sections(
     sections: Iterable[tuple[str, Iterable[Arrays]]], temporary: Path, target: S3Path
 ) -> None:
@@ -74,7 +69,7 @@ def upload_sections(
         )
         content = pa.Codec("zstd", 1).compress(raw, asbytes=True)
         nonce = hmac.digest(secret, content, "sha256")[:16]  # a repeated task stores equal bytes
-        contents.append(content := _apply_cipher(secret, nonce, content))
+        contents.append(content := apply_cipher(secret, content, nonce))
         index[name] = _Section(offset, len(content), len(raw), zlib.crc32(content), nonce)
         offset += len(content)
     encoded = msgspec.msgpack.encode(index)
@@ -110,7 +105,7 @@ class TaskObjectReader:
                     raise
             else:
                 if zlib.crc32(content) == section.checksum:
-                    content = _apply_cipher(self._secret, section.nonce, content)
+                    content = apply_cipher(self._secret, content, section.nonce)
                     raw = pa.decompress(content, section.raw_byte_count, "zstd")
                     return msgspec.msgpack.decode(raw, type=_Entries)
             self._header = None

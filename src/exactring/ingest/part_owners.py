@@ -26,7 +26,7 @@ _OWNER_NAME = "part-owner.json"  # in the staging directory, so that a resumed c
 class PartOwner(msgspec.Struct, frozen=True):
     name_prefix: str = ""  # hexadecimal digits; none for a local output
     commit_writer: str | None = None  # of the output's manifest when the command started
-    secret: bytes = b""  # encrypts the objects that its tasks exchange
+    secret: bytes = b""  # encrypts the objects that its tasks exchange, and its parts of key files
 
     def has_later_commit(self, target: S3Path) -> bool:
         """Return whether a commit since the command's start may be deleting its parts."""

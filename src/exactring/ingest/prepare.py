@@ -192,8 +192,10 @@ def _run_stages(
         fitted = fit_preprocessing(runner, scanned, options, parent, account, warn)
         runner.delete_files([*runner.list_paths() - {item.path for item in fitted.vocabularies}])
 
-        record_count, prefix = scanned.count_records(), owner.name_prefix
-        part_plan = PartPlan(output, root, fitted.preprocessing, record_count, key_types, prefix)
+        record_count, owner_fields = scanned.count_records(), (owner.name_prefix, owner.secret)
+        part_plan = PartPlan(
+            output, root, fitted.preprocessing, record_count, key_types, *owner_fields
+        )
         profile = parent.files.profile if parent and not rebuild else None
         schema = add_distinct_keys(read_plan, exclusions)
         manifest, restored_count = write_records(

@@ -5,7 +5,6 @@ from collections.abc import Iterable, Sequence
 from functools import partial
 from pathlib import Path
 
-import msgspec
 import numpy as np
 from msgspec import UNSET, UnsetType
 from msgspec.structs import replace
@@ -13,7 +12,7 @@ from msgspec.structs import replace
 from exactring.datasets import bitmaps
 from exactring.datasets.bitmaps import compress_bitmap, get_bitmap_name, get_compressed_path
 from exactring.datasets.manifest import KeyColumn, Manifest, TargetTotals
-from exactring.datasets.parts import PARTS_NAME, Extent, PartTable
+from exactring.datasets.parts import PARTS_NAME, Extent, PartTable, encode_part_table
 from exactring.errors import InputError
 from exactring.ingest.dataset_output import STAGED_DATASET_NAME
 from exactring.ingest.encode.group_writer import GroupedFile, GroupWriter
@@ -49,7 +48,7 @@ def commit_parts(plan: PartPlan, summaries: Iterable[PartSummary]) -> Manifest:
         write_durably(directory / file.index_name, index)
         index_hashes.append(hashlib.sha256(index).hexdigest())
     if table:
-        write_durably(directory / PARTS_NAME, msgspec.json.encode(table) + b"\n")
+        write_durably(directory / PARTS_NAME, encode_part_table(table))
     excluded = SelectedRecords(plan.record_count)
     for summary in summaries:
         bits = np.unpackbits(np.frombuffer(summary.excluded_bits, np.uint8))
@@ -122,9 +121,8 @@ def _write_remaining_groups(
             writer.add_rows(np.frombuffer(summary.head.content, np.uint8))
             if summary.part_name is not None:
                 end_extent()
-                extents.append(
-                    (Extent(summary.part_name, 0, summary.byte_count), summary.index_entries)
-                )
+                extent = Extent(summary.part_name, 0, summary.byte_count, summary.cipher_key)
+                extents.append((extent, summary.index_entries))
                 writer = GroupWriter(file, output, summary.tail.first_index)
             writer.add_rows(np.frombuffer(summary.tail.content, np.uint8))
         writer.finish_file()

@@ -3,11 +3,15 @@
 A part has the whole groups of the task's rows, and is named by its command and content. So a
 repeated or late task can only store the same bytes again. The rows of a group that the task shares
 with a neighbour go into its summary, and part_commit.py writes those groups.
+
+In an object store, the parts of key files are encrypted. Only the commit stores their cipher keys,
+so the parts of a killed command are of no use (journal/bugs/kb37-killed-prepare-leaves-parts.md).
 """
 
 import dataclasses
 import functools
 import hashlib
+import hmac
 import tempfile
 from collections.abc import Iterable, Mapping, Sequence
 from contextlib import ExitStack
@@ -34,12 +38,14 @@ from exactring.ingest.sources.lines import clear_texts, encode_lines
 from exactring.job.arrays import Batch, Bytes, Int64Array
 from exactring.object_store import S3Path, is_regular_file
 from exactring.object_store.exclusive_upload import upload_immutable_file
+from exactring.system.encryption import apply_cipher
 from exactring.system.files import open_output, sync_directory, sync_file
 
 FORMAT_VERSION = 4
 # A smaller dataset has no parts, which would be tiny: the summaries have all of its rows.
 MIN_PARTED_DATASET_BYTES = 16 << 20
 _ASSUMED_KEY_BYTES = 16
+_ENCRYPTED_BLOCK_BYTES = 1 << 20
 
 
 @dataclasses.dataclass(frozen=True)
@@ -52,6 +58,7 @@ class PartPlan:
     record_count: int
     key_types: Mapping[str, KeyType]  # in the order of the key files
     name_prefix: str  # of read_part_owner(staging_root)
+    secret: bytes = dataclasses.field(repr=False)  # likewise
 
     def __post_init__(self) -> None:
         _ = self.has_parts  # decided once, and sent to the tasks
@@ -87,6 +94,7 @@ class FileSummary(msgspec.Struct, frozen=True):
     part_name: str | None = None
     byte_count: int = 0
     index_entries: bytes = b""
+    cipher_key: str = ""  # as in Extent
 
 
 class PartSummary(msgspec.Struct, frozen=True):
@@ -171,19 +179,33 @@ def _write_files(
         for contents in chunks:
             for writer, content in zip(writers, contents, strict=True):
                 writer.add_rows(content)
-        return [_store_part(*item, plan) for item in zip(writers, outputs, strict=True)]
+        secrets = [b"", *(plan.secret for _ in plan.key_types)]
+        return [_store_part(*item, plan) for item in zip(writers, outputs, secrets, strict=True)]
 
 
-def _store_part(writer: GroupWriter, output: BinaryIO, plan: PartPlan) -> FileSummary:
+def _store_part(
+    writer: GroupWriter, output: BinaryIO, secret: bytes, plan: PartPlan
+) -> FileSummary:
+    """Without secret, the part is not encrypted."""
     if not (byte_count := output.tell()):
         return FileSummary(writer.head, writer.get_tail())
     entries, target = bytes(writer.index_entries), plan.part_directory
     name = compute_part_name(plan.name_prefix, entries, byte_count)
+    cipher_key = hmac.digest(secret, name.encode(), "sha256") if secret else b""
+    output.flush()
+    if cipher_key:
+        _encrypt_file(Path(output.name), cipher_key)
     if isinstance(target, S3Path):
-        output.flush()
         upload_immutable_file(target / name, Path(output.name))
     else:
         sync_file(output)
         Path(output.name).replace(target / name)
         sync_directory(target)
-    return FileSummary(writer.head, writer.get_tail(), name, byte_count, entries)
+    return FileSummary(writer.head, writer.get_tail(), name, byte_count, entries, cipher_key.hex())
+
+
+def _encrypt_file(path: Path, cipher_key: bytes) -> None:
+    with path.open("r+b") as file:
+        while content := file.read(_ENCRYPTED_BLOCK_BYTES):
+            offset = file.seek(file.tell() - len(content))
+            file.write(apply_cipher(cipher_key, content, offset=offset))
