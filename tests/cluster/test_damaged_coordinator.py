@@ -185,6 +185,29 @@ protocol.decode_worker_message = worker_connection.decode_worker_message = decod
     assert exit_code == 1 and "cannot decode a message that a new process can" in log
 
 
+@pytest.mark.parametrize(
+    "name",
+    [
+        "protocol.Survey.__struct_config__.tag",
+        "protocol.Start.__struct_encode_fields__[-1]",
+        "protocol.FirstSave.__args__[0]",
+    ],
+    ids=["tag", "field", "literal"],
+)
+def test_a_coordinator_with_a_flipped_name_in_its_own_messages_exits(tmp_path, name):
+    defect = f"""
+import ctypes, sys
+from exactring.cluster import protocol
+run = candidate.Candidate.run
+def flip_and_run(self):
+    ctypes.c_uint8.from_address(id({name}) + sys.getsizeof("") - 1).value ^= 1
+    return run(self)
+candidate.Candidate.run = flip_and_run
+"""
+    exit_code, log = run_damaged_coordinator(tmp_path, defect)
+    assert exit_code == 1 and "changed in memory" in log
+
+
 @pytest.mark.parametrize("name", ["workers", "blocked_loop"])
 def test_train_replaces_a_coordinator_with_a_lasting_defect(tmp_path, monkeypatch, name):
     marker = tmp_path / "damaged"

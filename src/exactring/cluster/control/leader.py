@@ -38,7 +38,7 @@ from exactring.cluster.control.term_state import TermState
 from exactring.cluster.run_checks import find_foreign_run_problem
 from exactring.cluster.settings import RunSettings
 from exactring.cluster.status import FINAL_STATES, CheckpointHolders, State, Status
-from exactring.errors import InputError, MismatchError
+from exactring.errors import CorruptionError, InputError, MismatchError
 from exactring.job.hashes import hash_job
 from exactring.job.layout import Layout
 from exactring.storage.commit_record import (
@@ -87,9 +87,21 @@ class Leader:
         stored_job = term.mirror.job if term.mirror else None
         if problem := find_foreign_run_problem(run, stored_job, term.stored_record):
             context.fail(InputError.exit_code, problem)
-        self.needs_backup = False  # the machines lack its step, and it was unreadable at the start
-        # As of the last pass: the state is final, and no record, repair or copy is under way.
-        self.is_done = context.failure is not None
+        # One flipped flag must not end the job, so each of these counts only beside its cause.
+        self._needs_backup, self._is_done = False, context.failure is not None
+        self._has_exit_request = False  # the second copy of TermState.is_exiting
+
+    @property
+    def needs_backup(self) -> bool:
+        """The machines lack the backup's step, and it was unreadable at the start."""
+        may_need = self._context.run.required_step is not None and self._state.publisher is None
+        return self._needs_backup and may_need
+
+    @property
+    def is_done(self) -> bool:
+        """As of the last pass: the state is final, and no record, repair or copy is under way."""
+        is_final = self._logged_state[0] in FINAL_STATES or self._context.failure is not None
+        return self._is_done and is_final
 
     @property
     def published(self) -> History | None:
@@ -285,7 +297,7 @@ class Leader:
             case events.ReadRequested(request_id):
                 self._request_read(request_id)
             case events.StopRequested(None):
-                state.is_exiting = True
+                state.is_exiting = self._has_exit_request = True
                 if self._notified_workers:
                     self._handover.await_notices()
             # A client repeats its request while it waits, which must not add records to wait for.
@@ -461,7 +473,7 @@ class Leader:
         required_step = context.run.required_step
         head_step = head.history.record.head_step if head.history else -1
         if required_step is not None and head_step < required_step:
-            self.needs_backup = True
+            self._needs_backup = True
             return
         stored = head.history and add_converted_hashes(context, head.history)
         if stored and not self._blob_loader.load_blobs(stored):
@@ -536,15 +548,27 @@ class Leader:
 
     def _announce_state(self) -> None:
         state, reason = reporting.describe_state(self._state)
+        if state == "stopped" and not self._has_stop_cause():
+            raise CorruptionError("the job has stopped without a request, and before its last step")
         logged_state, logged_reason = self._logged_state
         if state != logged_state or (state == "paused" and reason != logged_reason):
             self._logged_state = state, reason
             fields = {"exit_code": self._state.exit_code} if state == "failed" else {}
             self._context.log("state_changed", state=state, reason=reason, **fields)
         # After a SIGTERM or a refused job file, the workers wait for another coordinator.
-        self.is_done = state in FINAL_STATES and self._is_idle() and not self._awaits_handover()
+        self._is_done = state in FINAL_STATES and self._is_idle() and not self._awaits_handover()
         if self.is_done and self._state.publisher:
             self._send_done()
+
+    def _has_stop_cause(self) -> bool:
+        """It reads none of the flags from which the state derives."""
+        state = self._state
+        if self._has_exit_request or state.stopped_at_unix_s is not None:
+            return True
+        latest = state.publisher.latest if state.publisher else None
+        if latest is None or state.recovery is None:
+            return False
+        return bool(latest.record.failure) or latest.record.step >= state.recovery.get_last_step()
 
     def _awaits_handover(self) -> bool:
         """After Done, this coordinator and the receivers of a handover may exit."""

@@ -1,10 +1,11 @@
 """Checks of what a leader keeps in memory for long. After a failed one, a new term reloads it."""
 
 import zlib
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 
 import msgspec
 
+from exactring.cluster import protocol  # noqa: F401
 from exactring.cluster.settings import RunSettings
 from exactring.errors import CorruptionError
 from exactring.storage.ledger.entry import LedgerEntry, find_broken_link
@@ -46,6 +47,22 @@ def compute_files_checksum(run: RunSettings) -> list[int]:
 
 
 def compute_options_checksum(run: RunSettings) -> int:
-    """Cover the small settings that every term reads, from which all timeouts derive."""
+    """Cover what every term reads: the small settings, and the names that messages encode."""
     values = run.options, run.expected_machines, run.required_step, run.replay_id
-    return zlib.crc32(ascii(values).encode())
+    return zlib.crc32(ascii((values, list(map(_describe_struct, _STRUCT_TYPES)))).encode())
+
+
+def _describe_struct(struct_type: type[msgspec.Struct]) -> object:
+    """The annotations have the strings of each Literal."""
+    names = struct_type.__struct_config__.tag, struct_type.__struct_encode_fields__
+    return names, struct_type.__struct_defaults__, struct_type.__annotations__
+
+
+def _list_struct_types(base: type[msgspec.Struct]) -> Iterator[type[msgspec.Struct]]:
+    for struct_type in base.__subclasses__():
+        if struct_type.__module__.startswith("exactring."):
+            yield struct_type
+            yield from _list_struct_types(struct_type)
+
+
+_STRUCT_TYPES = tuple(_list_struct_types(msgspec.Struct))  # protocol has imported its own
