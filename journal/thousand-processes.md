@@ -91,3 +91,16 @@ Untried: doubling only while the kernel completes the TCP connection, and servin
 
 This run had the same faults at a still higher load, with steps of 2 to 6 s. Its 58 ledger entries equal those of one worker, and 24 busy loops caused no suspicion. Cutting off 25 machines stopped publication for 49 s, in one generation.
 In a second such run, the first generation ended on a silent link, and one healthy machine was quarantined.
+
+## On an idle host
+
+The same harness ran with `--faults cut:100 kill:1 coordinator:1` on 32 otherwise idle cores, three times for each of two commits, in turn.
+A step took 0.55 to 0.72 s. In all six runs, the ledger and every status equal those of one worker, and each fault took one generation.
+
+| Seconds until the next publication | 56cd001d | dce6bdc7 |
+|---|---|---|
+| 100 cut off | 18.3, 20.8, 18.9 | 14.6, 17.7, 12.2 |
+| One killed, while 100 waited to join | 24.9, 25.9, 22.0 | 13.5, 12.1, 12.1 |
+| The coordinator killed | 59.5, 58.1, 37.5 | 55.0, 39.3, 38.9 |
+
+The coordinator's restart is still the longest wait, with 31 machines on each core.
