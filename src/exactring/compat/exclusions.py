@@ -1,5 +1,6 @@
 """The exclusions of a dataset or bundle of any format, in the terms of format 4."""
 
+import functools
 from collections.abc import Sequence
 from pathlib import Path
 
@@ -86,7 +87,11 @@ def read_carried_exclusions(options: PrepareOptions, work_directory: Path) -> Ca
         _convert_column(name, stored.items, manifest, features.notation, work_directory)
         for name in sorted(stored.list_columns())
     )
-    columns = tuple(_add_profile(item, directory, manifest) for item in columns)
+    profile_key_file = functools.partial(_profile_key_file, directory, manifest)
+    columns = tuple(
+        replace(x, profile=profile_key_file(x.name)) if x.is_converted and x.kind != "date" else x
+        for x in columns
+    )
     kept = (item for item in stored.items if item.kind in ("range", "missing", "distinct"))
     texts = [replace(item, kind="distinct") for item in stored.items if item.kind == "text"]
     items = tuple(map(_convert_range, subtract_items(kept, texts)))
@@ -102,7 +107,7 @@ def read_carried_exclusions(options: PrepareOptions, work_directory: Path) -> Ca
         list_order_marks((x for x in decided if "." not in describe_range(x).replace("..", "")), ())
     )
     converted = replace(stored, items=items, columns=columns or UNSET)
-    return CarriedExclusions(converted, work_directory, True, tuple(undecided))
+    return CarriedExclusions(converted, work_directory, True, tuple(undecided), profile_key_file)
 
 
 def find_dropped_column(
@@ -248,22 +253,18 @@ def _match_added_spellings(name: str, digests: Rows, texts: Rows) -> Mask:
     return find_rows(sort_rows(grouped[find_rows(texts, plain)[1]]), digests)[1]
 
 
-def _add_profile(column: StoredKeyColumn, directory: Path, manifest: Manifest) -> StoredKeyColumn:
+def _profile_key_file(directory: Path, manifest: Manifest, name: str) -> KeyProfile | None:
     """A dataset's key file shows what its keys were like. A bundle has none."""
     names = [item.name for item in manifest.key_columns]
-    if not column.is_converted or column.kind == "date" or column.name not in names:
-        return column
-    if not is_present(directory / get_keys_name(index := names.index(column.name))):
-        return column
+    if name not in names or not is_present(directory / get_keys_name(index := names.index(name))):
+        return None
     total, blocks = ColumnEvidence(), iterate_key_lines(directory, manifest, index)
     with LocalEngine() as engine:
         for evidence in engine.map_tasks(_profile_lines, ((lines,) for lines in blocks)):
             if evidence is None:
-                return column
+                return None
             total = merge_columns([total, evidence])
-    if not total.counts.get("present"):
-        return column
-    return replace(column, profile=extend_profile(KeyProfile(), total, True))
+    return extend_profile(KeyProfile(), total, True) if total.counts.get("present") else None
 
 
 def _profile_lines(lines: pa.Array) -> ColumnEvidence | None:

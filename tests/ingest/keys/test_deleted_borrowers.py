@@ -4,7 +4,7 @@ import pyarrow as pa
 import pytest
 
 from exactring.ingest.options import Dialect
-from tests.support.exclusions import exclude_values
+from tests.support.exclusions import exclude_values, write_bundle_preprocessing
 
 SNAPSHOT = [borrower for borrower in range(3000) if borrower != 7]
 HISTORIES = {
@@ -15,13 +15,19 @@ HISTORIES = {
     "ignored": ({"ignore": ["id"]}, {"ignore": ["id"]}),
     "released": ({"keys": ["id"], "dialect": Dialect(reader_version=4)}, {}),
 }
+CODE_PATTERNS = ["CAD-1{:04}", "USD 1{:04}", "(1{:04})"]
 
 
-def build_loans(borrowers):
+def build_loans(borrowers, pattern="L{}"):
     rows = [*borrowers] * 2
     employers = ["Sole Trader" if item == 7 else f"E{item % 20}" for item in rows]
     labels = [item % 2 for item in rows]
-    return pa.table({"id": [f"L{x}" for x in rows], "employer": employers, "default": labels})
+    return pa.table({"id": [*map(pattern.format, rows)], "employer": employers, "default": labels})
+
+
+def count_erased_keys(first, second):
+    before, after = (x.manifest.preprocessing.categorical_columns[0] for x in (first, second))
+    return before.cardinality - after.cardinality
 
 
 def prepare_weeks(preparer, history, borrowers, **fields):
@@ -30,14 +36,44 @@ def prepare_weeks(preparer, history, borrowers, **fields):
     first = preparer.prepare_inputs(build_loans(range(3000)), **first_options, **fields)
     second = preparer.prepare_inputs(
         build_loans(borrowers),
-        preprocessing=preparer.output,
+        preprocessing=write_bundle_preprocessing(preparer.output),
         excluded_filters=[exclude_values("id", "L3", "L7")],
         **options,
         **fields,
     )
-    before, after = (x.manifest.preprocessing.categorical_columns[0] for x in (first, second))
     messages = [text for text in second.warnings if "selects no record" in text]
-    return before.cardinality - after.cardinality, "".join(messages)
+    return count_erased_keys(first, second), "".join(messages)
+
+
+def erase_borrower(preparer, versions, pattern, borrowers, **options):
+    """Return the count of erased employers. versions has the reader version of each week."""
+    dialects = [Dialect(reader_version=version) for version in versions]
+    filters = [exclude_values("id", pattern.format(3))] * bool(options)
+    first = preparer.prepare_inputs(
+        build_loans(range(3000), pattern), dialects[0], keys=["id"], excluded_filters=filters
+    )
+    second = preparer.prepare_inputs(
+        build_loans(borrowers, pattern),
+        dialects[1],
+        preprocessing=preparer.output,
+        excluded_filters=[*filters, exclude_values("id", pattern.format(7))],
+        **options,
+    )
+    return count_erased_keys(first, second)
+
+
+@pytest.mark.parametrize("options", [{}, {"lifted_exclusions": []}, {"lifted_exclusions": ["id"]}])
+@pytest.mark.parametrize(
+    ("version", "pattern"),
+    [(3, "L{}"), (4, "L{}"), (4, "{}"), (4, CODE_PATTERNS[0]), *((5, x) for x in CODE_PATTERNS)],
+)
+def test_dataset_of_an_earlier_reader_shows_a_snapshot(preparer, version, pattern, options):
+    assert erase_borrower(preparer, (version, 6), pattern, SNAPSHOT, **options) == 1
+    assert erase_borrower(preparer, (version, 6), pattern, range(3000, 6000), **options) == 0
+
+
+def test_reader_5_repeats_its_snapshot_after_a_released_dataset(preparer):
+    assert erase_borrower(preparer, (4, 5), "L{}", SNAPSHOT) == 0
 
 
 def test_restated_snapshot_erases_absent_keys(preparer):

@@ -43,6 +43,7 @@ from exactring.ingest.keys.plan import (
     CarriedExclusions,
     ColumnSummary,
     KeyPlan,
+    is_amount_profile,
     list_lifted_columns,
     read_given_exclusions,
 )
@@ -99,9 +100,9 @@ def account_exclusions(
     )
     if carried and carried.are_lifts_applied:
         exclusions = replace(carried.exclusions, items=exclusions.items, columns=exclusions.columns)
-    for item in accounts if carried and plan.reads_all_key_cells else ():
-        assert carried is not None
-        item.compare_lifted_sample(carried.exclusions.get_column(item.column.name).profile)
+    if carried and plan.reads_all_key_cells and any(item.has_new_misses for item in accounts):
+        for item in (item for item in accounts if item.is_snapshot is None):
+            item.compare_earlier_sample(carried.read_profiled_column(item.column.name))
     is_snapshot = any(item.is_snapshot for item in accounts)
     has_sample = any(item.is_snapshot is not None for item in accounts)
     return Account(
@@ -284,10 +285,11 @@ class _ColumnAccount:
             profile=as_amounts.stored.profile if as_amounts else new_profile,
         )
 
-    def compare_lifted_sample(self, profile: KeyProfile | None) -> None:
-        """A restated column has lost its earlier profile, and may have its keys in another form."""
-        if self.is_snapshot is None and profile:
-            self.is_snapshot = repeats_most_keys(profile, self._total)
+    def compare_earlier_sample(self, earlier: StoredKeyColumn) -> None:
+        """The scan lacks the profile of a restated or converted column, whose keys may differ."""
+        if earlier.profile:
+            has_amounts = earlier.has_amount_profile or is_amount_profile(self._plan, earlier)
+            self.is_snapshot = repeats_most_keys(earlier.profile, self._total, has_amounts)
             self.may_be_snapshot = not self.is_snapshot
 
     def _subtract_lifted_records(self, lifted_rows: Rows) -> dict[str, int]:

@@ -8,7 +8,7 @@ import numpy as np
 
 from exactring.datasets.stored_keys import ROW_BYTES, KeyProfile, KeyShape
 from exactring.ingest.keys.counters import CounterComparison, is_one_counter, summarize_shapes
-from exactring.ingest.keys.digest_tables import decode_rows, find_rows
+from exactring.ingest.keys.digest_tables import FORM_BITS, decode_rows, find_rows
 from exactring.ingest.keys.evidence import (
     CHANCE_SCALE,
     ColumnEvidence,
@@ -70,13 +70,18 @@ def extend_profile(profile: KeyProfile, total: ColumnEvidence, is_snapshot: bool
     )
 
 
-def repeats_most_keys(profile: KeyProfile, total: ColumnEvidence) -> bool:
-    """Like KeyComparison.is_full_snapshot, for a scan that did not look for the keys of profile."""
+def repeats_most_keys(profile: KeyProfile, total: ColumnEvidence, has_amounts: bool) -> bool:
+    """Like KeyComparison.is_full_snapshot, for a scan that did not look for the keys of profile.
+
+    With has_amounts, profile has a key like CAD-12300 as a number, so only the digits are compared.
+    """
     earlier, sample = decode_rows(profile.current_sample), decode_rows(total.sample)
     if len(sample) == SAMPLE_SIZE:
         earlier = earlier[earlier[:, 0] < sample[-1, 0]]
     has_most_rows = 2 * total.counts.get("present", 0) > profile.max_row_count
-    lost_count = int((~find_rows(sample, earlier)[1]).sum())
+    lost_count = int(
+        (~find_rows(sample, earlier, np.uint64(0) if has_amounts else FORM_BITS)[1]).sum()
+    )
     return has_most_rows and len(earlier) > 0 and lost_count <= _MAX_SNAPSHOT_LOSS * len(earlier)
 
 

@@ -1,7 +1,7 @@
 """The key plan: each key column's type, and the index of the exclusions that every split reads."""
 
 import dataclasses
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import NamedTuple
 
@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from exactring.datasets.manifest import ColumnKind
 from exactring.datasets.stored_exclusions import StoredExclusion, StoredExclusions
-from exactring.datasets.stored_keys import StoredKeyColumn, check_value_count
+from exactring.datasets.stored_keys import KeyProfile, StoredKeyColumn, check_value_count
 from exactring.errors import InputError
 from exactring.ingest.keys.digest_tables import (
     DigestTable,
@@ -51,6 +51,15 @@ class CarriedExclusions(NamedTuple):
     directory: Path  # has their digest tables
     are_lifts_applied: bool = False  # if so, exclusions also records what they lifted
     undecided_ranges: tuple[StoredExclusion, ...] = ()  # as in ColumnPlan
+    # For formats 1 to 3: returns the profile of a column from its key file, or None without one.
+    profile_key_file: Callable[[str], KeyProfile | None] | None = None
+
+    def read_profiled_column(self, name: str) -> StoredKeyColumn:
+        """Return the column before any lift. Without a stored profile, this reads its key file."""
+        column = self.exclusions.get_column(name)
+        if column.profile or not self.profile_key_file:
+            return column
+        return replace(column, profile=self.profile_key_file(name))
 
 
 class ColumnSummary(msgspec.Struct, frozen=True, kw_only=True):
@@ -284,7 +293,7 @@ def _plan_column(
         kept.stored, kept.has_integers = stored, False
     amount_profile = None
     is_converting = had_amounts or stored.is_converted
-    if stored.has_amount_profile or (is_converting and _has_amount_profile(plan, stored)):
+    if stored.has_amount_profile or (is_converting and is_amount_profile(plan, stored)):
         amount_profile, stored = stored.profile, replace(stored, profile=None)
     try:
         for text in options.lifted_exclusions:
@@ -391,7 +400,7 @@ def _add_job_counts(stored: StoredKeyColumn, items: Sequence[StoredExclusion]) -
     return earlier | {name: earlier.get(name, 0) + count for name, count in counts.items()}
 
 
-def _has_amount_profile(plan: ReadPlan, stored: StoredKeyColumn) -> bool:
+def is_amount_profile(plan: ReadPlan, stored: StoredKeyColumn) -> bool:
     """Return whether an earlier reader version described codes like CAD-12300 as numbers."""
     cells = plan.key_readings.get(stored.name) if plan.get_key_reading(stored.name) else None
     if not (cells and cells.has_codes and stored.profile and stored.currency is None):
