@@ -113,3 +113,31 @@ def test_second_key_does_not_make_restated_new_loans_a_snapshot(preparer):
         second, preprocessing=preparer.output, excluded_filters=filters, lifted_exclusions=["id"]
     )
     assert "are erased" not in str(result.warnings)
+
+
+@pytest.mark.parametrize("keys", [["id"], ["id", "state"], []])
+@pytest.mark.parametrize("column", ["default", "state"])
+def test_only_the_identifier_shows_a_snapshot_for_another_column(preparer, keys, column):
+    def build_week(borrowers):
+        table = build_loans(borrowers)
+        states = [f"S{row % 50}" for row in range(len(table))]
+        return table.append_column("state", [states]).append_column("email", table["id"])
+
+    options = {"ignore": ["email", *["id"] * (not keys)]}
+    filters = [exclude_values(column, "")]
+    first = preparer.prepare_inputs(
+        build_week(range(3000)), keys=keys, excluded_filters=filters, **options
+    )
+    options |= {
+        "preprocessing": preparer.output,
+        "excluded_filters": [exclude_values("email", "L7")],
+    }
+    second = preparer.prepare_inputs(build_week(range(3000, 6000)), **options)
+    assert count_erased_keys(first, second) == 0
+    assert ("They stay" in str(second.warnings)) == (keys != ["id"])
+    second = preparer.prepare_inputs(build_week(SNAPSHOT), **options)
+    assert count_erased_keys(first, second) == bool(keys)
+    second = preparer.prepare_inputs(
+        build_week(range(3000, 6000)), Dialect(reader_version=5), **options
+    )
+    assert count_erased_keys(first, second) == 1

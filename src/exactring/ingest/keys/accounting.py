@@ -49,7 +49,12 @@ from exactring.ingest.keys.plan import (
 )
 from exactring.ingest.keys.profiling import has_few_affixes
 from exactring.ingest.keys.ranges import describe_range, list_order_marks
-from exactring.ingest.keys.shapes import decode_shape, thin_companions, thin_sample
+from exactring.ingest.keys.shapes import (
+    decode_shape,
+    estimate_key_count,
+    thin_companions,
+    thin_sample,
+)
 from exactring.ingest.keys.times import remove_offsets
 from exactring.ingest.options import PrepareOptions, normalize_name
 from exactring.ingest.plan.read_plan import ReadPlan
@@ -103,28 +108,35 @@ def account_exclusions(
     if carried and plan.reads_all_key_cells and any(item.has_new_misses for item in accounts):
         for item in (item for item in accounts if item.is_snapshot is None):
             item.compare_earlier_sample(carried.read_profiled_column(item.column.name))
-    is_snapshot = any(item.is_snapshot for item in accounts)
-    has_sample = any(item.is_snapshot is not None for item in accounts)
+    _infer_unsampled_snapshots(accounts, plan)
     return Account(
         key_plan,
         {name: columns[name].type or "text" for name in key_plan.key_names},
         tuple(count for item in accounts for count in item.list_counts()),
         exclusions,
-        tuple(
-            x.column.name
-            for x in accounts
-            if is_snapshot and x.has_new_misses and x.is_snapshot is not False
-        ),
-        tuple(
-            x.column.name
-            for x in accounts
-            if x.has_new_misses and (x.may_be_snapshot or not has_sample)
-        ),
+        tuple(item.column.name for item in accounts if item.has_new_misses and item.is_snapshot),
+        tuple(x.column.name for x in accounts if x.has_new_misses and x.may_be_snapshot),
         tuple(item.column.name for item in accounts if item.has_new_misses and item.has_dates),
         {item.column.name: item.missed_digests for item in accounts},
         {},
         warn,
     )
+
+
+def _infer_unsampled_snapshots(accounts: Sequence["_ColumnAccount"], plan: ReadPlan) -> None:
+    """The identifier with the most keys decides for each column without an earlier sample.
+
+    A file of new records also repeats all keys of a label or a state. Reader 5 accepted any column.
+    """
+    sampled = [item for item in accounts if item.is_snapshot is not None]
+    deciders = sampled
+    if plan.reads_all_key_cells:
+        sampled = [item for item in sampled if item.has_record_keys]
+        deciders = sorted(sampled, key=lambda item: (item.key_count, item.is_snapshot))[-1:]
+    is_snapshot = any(item.is_snapshot for item in deciders)
+    may_be_snapshot = not sampled or any(item.is_snapshot for item in sampled)
+    for item in (item for item in accounts if item.is_snapshot is None):
+        item.is_snapshot, item.may_be_snapshot = is_snapshot, may_be_snapshot
 
 
 def write_exclusions(account: Account, directory: Path) -> None:
@@ -171,6 +183,7 @@ class _ColumnAccount:
         self.has_dates = bool(self._total.counts.get("date"))
         self.is_snapshot: bool | None = None  # None without a sample of earlier keys
         self.may_be_snapshot = False  # although is_snapshot is False
+        self.has_record_keys, self.key_count = False, estimate_key_count(self._total.sample)
         self.has_new_misses, self.missed_digests = False, NO_ROWS
         self._companions = decode_rows(column.companions)
         if column.unlifted:
@@ -256,6 +269,7 @@ class _ColumnAccount:
         if has_losses:
             self._report_losses()
         self.is_snapshot = comparison.is_full_snapshot() if stored.profile else None
+        self.has_record_keys = comparison.has_record_keys()
         self.has_new_misses = has_new_misses or self._has_job_misses()
         counts = dict(Counter(total.selected_counts) | Counter(stored.selected_counts))
         counts, new_profile = {x: counts.get(x, 0) for x in total.selected_counts}, stored.profile

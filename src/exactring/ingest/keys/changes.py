@@ -139,6 +139,10 @@ class KeyComparison:
         # The layouts of free text have no length, so its text shapes are compared too.
         self._compares_shapes = not (self._compares_layouts and layouts.has_lengths)
 
+    def has_record_keys(self) -> bool:
+        """Return whether the keys identify records or borrowers, unlike a label or a feature."""
+        return self._is_key and self._has_identifiers
+
     def has_earlier_keys(self, evidence: ColumnEvidence) -> bool:
         return bool(evidence.found_indices & self._earlier or evidence.carried_rows)
 
@@ -153,7 +157,7 @@ class KeyComparison:
         """Return the count of new keys if they suffice for a changed month of a panel, or 0."""
         earlier_count = estimate_key_count(self._profile.current_sample)
         count = estimate_key_count(self._total.sample) - earlier_count * (1 - self.lost_share)
-        return round(count) * (self._is_key and self._has_identifiers and 2 * count > earlier_count)
+        return round(count) * (self.has_record_keys() and 2 * count > earlier_count)
 
     def is_full_snapshot(self) -> bool:
         """An increment also repeats most keys of a column like the state, but has fewer rows."""
@@ -212,7 +216,7 @@ class KeyComparison:
 
     def list_new_keys(self) -> list[str]:
         """Return examples of the identifiers with a new shape that find_change has accepted."""
-        if not (self._is_key and self._has_identifiers) or self._has_amounts():
+        if not self.has_record_keys() or self._has_amounts():
             return []
         keys = [item.example for item in self._list_compared_shapes(self._total).values()]
         return keys + self._layouts.list_new_keys(self._missed_row_count)
