@@ -8,23 +8,30 @@ import pytest
 
 from exactring import api
 from exactring.errors import InputError
+from tests.support.ingest.equal_weeks import read_comparable_files
 
 ROW_COUNT = 4000
+HAZARD_FIELDS = {"duration": "time", "event": "event", "horizons": [24]}
+RARE_MONTH_COUNT = 8000  # the mean time to an event that gives under 30 events
 
 
-def prepare_table(output, columns, **fields):
+def prepare_table(output, columns, dialect=None, **fields):
     table = pa.table({"score": np.random.default_rng(0).random(ROW_COUNT), **columns})
-    return api.prepare(table, output, label=api.PrepareOptions(**fields))
+    return api.prepare(table, output, label=api.PrepareOptions(**fields), dialect=dialect)
 
 
-def prepare_hazards(output, scale=1, mean_month_count=100, max_age=60, **fields):
+def draw_durations(scale=1, mean_month_count=100, max_age=60, min_age=1):
     generator = np.random.default_rng(0)
     months, ages = (
         generator.exponential(mean_month_count, ROW_COUNT),
-        generator.uniform(1, max_age, ROW_COUNT),
+        generator.uniform(min_age, max_age, ROW_COUNT),
     )
-    columns = {"time": np.minimum(months, ages) * scale, "event": months < ages}
-    return prepare_table(output, columns, duration="time", event="event", horizons=[24], **fields)
+    return {"time": (np.minimum(months, ages) * scale).astype(np.float32), "event": months < ages}
+
+
+def prepare_hazards(output, scale=1, mean_month_count=100, max_age=60, **fields):
+    columns = draw_durations(scale, mean_month_count, max_age)
+    return prepare_table(output, columns, **HAZARD_FIELDS, **fields)
 
 
 @pytest.mark.parametrize("other_labels", [[], ["paid"]])
@@ -74,6 +81,46 @@ def test_durations_in_another_unit_are_refused(tmp_path, scale):
     prepare_hazards(tmp_path / "first")
     with pytest.raises(InputError, match=r"another unit|no record has an event"):
         prepare_hazards(tmp_path / "second", scale, preprocessing=tmp_path / "first")
+
+
+@pytest.mark.parametrize("scale", [4.35, 1 / 12, 1 / 30.4])
+def test_another_unit_is_refused_with_few_events(tmp_path, scale):
+    first = prepare_hazards(tmp_path / "first", 1, RARE_MONTH_COUNT)
+    assert first.event_counts["1"] < 30
+    with pytest.raises(InputError, match="another unit"):
+        prepare_hazards(
+            tmp_path / "second", scale, RARE_MONTH_COUNT, preprocessing=tmp_path / "first"
+        )
+
+
+@pytest.mark.parametrize(("risk", "max_age"), [(0.25, 60), (1.5, 60), (1, 20), (1, 120), (1, 600)])
+def test_another_risk_or_follow_up_time_is_accepted_with_few_events(tmp_path, risk, max_age):
+    prepare_hazards(first := tmp_path / "first", 1, RARE_MONTH_COUNT)
+    prepare_hazards(tmp_path / "second", 1, RARE_MONTH_COUNT / risk, max_age, preprocessing=first)
+
+
+@pytest.mark.parametrize(("scale", "mean_month_count"), [(5 / 7, 100), (3, RARE_MONTH_COUNT)])
+def test_another_unit_has_the_bytes_of_another_portfolio(tmp_path, scale, mean_month_count):
+    """Its follow-up time is multiplied by scale, and its risk is divided by scale."""
+    ordinary = draw_durations(1, mean_month_count * scale, 60 * scale, min_age=scale)
+    assert pa.table(ordinary).equals(pa.table(draw_durations(scale, mean_month_count)))
+    prepare_hazards(first := tmp_path / "first", 1, mean_month_count)
+    prepare_table(tmp_path / "second", ordinary, preprocessing=first)
+
+
+def test_reader_5_stored_nothing_about_durations_above_the_last_horizon(tmp_path):
+    """After longer, the durations of days are months: an equal follow-up time, and a lower risk."""
+    months = draw_durations(1, RARE_MONTH_COUNT, min_age=25)
+    days = draw_durations(30, RARE_MONTH_COUNT, min_age=25)
+    days["time"][np.argmin(days["time"])] = 20
+    longer = months | {"time": np.where(months["time"] > 24, days["time"], months["time"])}
+    files = []
+    for index, columns in enumerate([months, longer]):
+        output = tmp_path / str(index)
+        prepare_table(output, columns, api.Dialect(reader_version=5), **HAZARD_FIELDS)
+        files.append(read_comparable_files(output))
+    assert files[0] == files[1]
+    prepare_table(tmp_path / "days", days, preprocessing=output)
 
 
 def test_another_risk_or_an_allowed_unit_is_accepted(tmp_path):

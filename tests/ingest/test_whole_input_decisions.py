@@ -161,6 +161,29 @@ def test_later_dataset_may_declare_a_new_text_of_a_feature_as_missing(preparer):
         preparer.prepare_inputs(source, missing_values=["income=5"], **options)
 
 
+@pytest.mark.parametrize(
+    ("column_filter", "expected"),
+    [(exclude_values("fee", "0"), [0]), (exclude_range("fee", "97", None), [96, 97])],
+)
+def test_later_dataset_may_declare_a_new_text_of_an_ignored_column_as_missing(
+    preparer, column_filter, expected
+):
+    def format_week(fees):
+        rows = (f"{row % 7},{fee},{'AB'[row % 2]},{row % 2}\n" for row, fee in enumerate(fees))
+        return "age,fee,grade,default\n" + "".join(rows)
+
+    fees = [f"{row * 1.01:.2f}" for row in range(96)] + ["97.5", "98.25"]
+    preparer.prepare_text(format_week(fees), ignore=["fee"], excluded_filters=[column_filter])
+    text = format_week(fees + ["pending"] * 30)
+    options = {"preprocessing": preparer.output, "ignore": ["fee"]}
+    result = preparer.prepare_text(text, missing_values=["fee=pending"], **options)
+    assert list_excluded(result) == expected
+    assert list_excluded(preparer.prepare_text(text, preprocessing=preparer.output)) == expected
+    for rule in "fee=5", "grade=B", "feee=pending", "pending":
+        with pytest.raises(InputError, match=f"--missing-value {rule}:"):
+            preparer.prepare_text(text, missing_values=[rule], **options)
+
+
 def test_evaluate_takes_the_options_of_prepare(preparer, caplog):
     rows = "".join(
         f"{row},{['T', 'F'][row % 4 > 0]},{['done', 'pending', ''][row % 3]},{row % 2}\n"

@@ -65,6 +65,14 @@ def _describe_rules(rules: ValueRules) -> dict[str, set[str]]:
     }
 
 
+def _is_plain_text(rule: str, rules: ValueRules) -> bool:
+    """Return whether the TEXT of rule, which is COLUMN=TEXT, is neither a number nor a date."""
+    name, _, text = rule.rpartition("=")
+    texts = build_text_array([text])
+    is_value = (match_amounts(texts) | match_pattern(texts, _OTHER_VALUE))[0]
+    return not (is_value or has_date_format(text, list_date_formats(rules, name)))
+
+
 class ParentFiles:
     """directory is a dataset, a bundle or a bundle's preprocessing, of any format."""
 
@@ -98,22 +106,27 @@ class ParentFiles:
         """Refuse options that contradict the stored features, and default the others to theirs.
 
         rules are those of options, and date_rules has the stored spellings of dates. With
-        adds_missing_values, a target may gain any, and a feature one that training refuses.
+        adds_missing_values, a target may gain any, and a numeric feature or a column that is no
+        feature a text that is neither a number nor a date.
         """
         stored = self.preprocessing
         expected = copy_date_rules(date_rules, stored.rules)
         self._check_rules(expected, rules)
+        numeric = {column.name for column in stored.numeric_columns}
+        categorical = {column.name for column in stored.categorical_columns}
+        names = {*numeric, *map(normalize_name, options.ignore), *self._list_key_names()}
         for rule in (x for x in rules.missing_values if x not in expected.missing_values):
-            is_target = rule.rpartition("=")[0] in map(normalize_name, options.get_target_kinds())
-            if not (adds_missing_values and (is_target or self._is_new_text(rule, expected))):
+            name = rule.rpartition("=")[0]
+            is_target = name in map(normalize_name, options.get_target_kinds())
+            is_new_text = name in names - categorical and _is_plain_text(rule, expected)
+            if not (adds_missing_values and (is_target or is_new_text)):
                 raise InputError(
                     f"{self.directory} was prepared with other missing values than "
                     f"--missing-value {rule}: {list(expected.missing_values)}. A later dataset can "
-                    "only add COLUMN=TEXT for a target, or for a numeric or date feature and a "
-                    "TEXT that is no number or date; any other needs a cold start"
+                    "only add COLUMN=TEXT for a target, or a TEXT that is no number or date for "
+                    "a numeric or date feature, or for a --key or --ignore column that is no "
+                    "feature; any other needs a cold start"
                 )
-        numeric = {column.name for column in stored.numeric_columns}
-        categorical = {column.name for column in stored.categorical_columns}
         unused = {*options.get_target_kinds(), *filter(None, [options.weight]), *options.ignore}
         conflicts = (
             (set(map(normalize_name, options.numeric)) - numeric)
@@ -165,16 +178,6 @@ class ParentFiles:
                     f"{self.directory} was prepared with {option} {sorted(stored)}, not "
                     f"{sorted(values)}; leave that option out, or make a cold start"
                 )
-
-    def _is_new_text(self, rule: str, rules: ValueRules) -> bool:
-        """Return whether rule names a numeric or date feature, and a text that is neither."""
-        name, _, text = rule.rpartition("=")
-        texts = build_text_array([text])
-        return (
-            name in self.preprocessing.index_numeric_columns()
-            and not (match_amounts(texts) | match_pattern(texts, _OTHER_VALUE))[0]
-            and not has_date_format(text, list_date_formats(rules, name))
-        )
 
     def _read_lineage(self) -> DatasetLineage | None:
         if self.is_in_bundle:

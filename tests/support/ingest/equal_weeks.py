@@ -2,10 +2,26 @@
 
 import hashlib
 import itertools
+import json
 import random
 import uuid
 
 ERASED, BORROWERS = 7, range(600)
+
+
+def read_comparable_files(directory):
+    """Return the files of a dataset or bundle, without the hashes of its input files and cells.
+
+    Only the original input can be compared with those hashes. The checksums cover them too.
+    """
+    paths = (x for x in directory.rglob("*") if x.is_file() and x.name != "checksums.json")
+    files = {str(path.relative_to(directory)): path.read_bytes() for path in paths}
+    lineage = json.loads(files["lineage.json"])
+    dataset = lineage.get("dataset", lineage)
+    for item in dataset, *dataset["sources"]:
+        item.pop("sha256", None)
+        item.pop("cell_hashes", None)
+    return files | {"lineage.json": lineage}
 
 
 def format_number(borrower):

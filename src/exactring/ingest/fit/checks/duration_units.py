@@ -96,12 +96,16 @@ def _describe_change(
 
 def _describe_scale(before: DurationSummary, after: DurationSummary) -> str | None:
     """A unit scales the durations alone. Another risk or follow-up time moves the events too."""
-    counts = [count for x in (before, after) for count in (x.event_count, x.censored_count)]
-    if min(counts) < _MIN_EVENT_COUNT or not (before.magnitude and after.magnitude):
+    summaries = before, after
+    has_few_events = min(item.event_count for item in summaries) < _MIN_EVENT_COUNT
+    has_few_censored = min(item.censored_count for item in summaries) < _MIN_EVENT_COUNT
+    if (has_few_censored and not has_few_events) or not (before.magnitude and after.magnitude):
         return None
+    # Few events give noisy odds, and _describe_change cannot compare their hazards.
+    min_ratio = _MAX_RATIO if has_few_events else _MIN_UNIT_RATIO
     octaves = after.magnitude - before.magnitude
-    odds_octaves = math.log2(counts[2] / counts[3] * counts[1] / counts[0])
-    if abs(octaves) < max(math.log2(_MIN_UNIT_RATIO), 2 * abs(odds_octaves)):
+    earlier_odds, odds = (max(x.event_count, 1) / max(x.censored_count, 1) for x in summaries)
+    if abs(octaves) < max(math.log2(min_ratio), 2 * abs(math.log2(odds / earlier_odds))):
         return None
     return (
         f"the durations are on average about {2 ** abs(octaves):.1f} times "
