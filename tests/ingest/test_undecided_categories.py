@@ -1,8 +1,10 @@
 """Categories like 2.000 and 2,0 in files whose numbers show no decimal mark."""
 
+import io
 import itertools
 
 import pyarrow as pa
+import pyarrow.csv
 import pytest
 
 from exactring.datasets.manifest import OTHER_CATEGORY
@@ -167,6 +169,24 @@ def test_model_of_reader_3_reads_an_unknown_grouped_category_as_unknown(preparer
 def test_grouped_category_in_a_comma_separated_file_is_unknown(preparer):
     prepare_keys(preparer, [2, 7], ".")
     assert encode_cells(preparer, ["2.000"], ["21"], ",") == [OTHER_CATEGORY]
+
+
+def test_grouped_category_has_the_bytes_of_a_decimal_type(preparer):
+    expected = prepare_keys(preparer, [2, 7], ".")
+    numbers = pa.array([2]).cast(pa.decimal128(22, 3))
+    pyarrow.csv.write_csv(pa.table({"id": numbers, "age": [21]}), sink := io.BytesIO())
+    assert sink.getvalue().decode() == f'"id","age"\n{2000:_},21\n'.replace("_", ".")
+    batch = preparer.encode_inputs(preparer.write_file(sink.getvalue()), with_labels=False)
+    assert batch.categories[:, 0].tolist() == expected[:1]
+
+
+def test_later_dataset_of_reader_3_keeps_the_list_and_the_number_that_it_trained(preparer):
+    """Numbers and the lists of the same bytes are one input, so a model may have both keys."""
+    source = preparer.write_file(format_table(["2,0", "2"] * 2, ";", rate=["1,5", "2,5"] * 2))
+    preparer.prepare_inputs(source, categorical=["id"], dialect=RELEASED)
+    expected = preparer.read_records()
+    preparer.prepare_inputs(source, preprocessing=preparer.output)
+    assert_batches_equal(preparer.read_records(), expected)
 
 
 @pytest.mark.parametrize("cell", ["2.000", "2,0"])

@@ -580,6 +580,22 @@ def test_validated_run_resumes_during_an_outage(server, directory, tmp_path):
 
 
 @requires_s3
+def test_key_file_of_reader_5_shows_a_key_with_the_digits_of_an_excluded_one(server, tmp_path):
+    keys = [
+        f"{chr(65 + x // 10)}{chr(65 + x % 10)}-2024{y:06}"
+        for x in range(100)
+        for y in range(18 * x, 18 * x + 20)
+    ]
+    pq.write_table(build_key_table(keys), source := tmp_path / "loans.parquet")
+    arguments = "--label", "default", "--key", "id", "--exclude-value", f"id={keys[19]}"
+    url = f"s3://{BUCKET}/reader-5"
+    run_json_command("prepare", source, *arguments, "--reader-version", 5, "--output", url)
+    options = api.PrepareOptions(label="default", preprocessing=parse_path(url))
+    result = api.prepare(source, tmp_path / "unchanged", label=options)
+    assert result.manifest.included_count == len(keys) - 1
+
+
+@requires_s3
 def test_key_file_of_a_released_dataset_accounts_for_its_exclusions(server, tmp_path):
     keys, url = range(4100, 4600), f"s3://{BUCKET}/released"
     pq.write_table(build_key_table(keys), source := tmp_path / "loans.parquet")

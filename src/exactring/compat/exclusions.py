@@ -21,7 +21,6 @@ from exactring.datasets.stored_exclusions import (
     StoredExclusion,
     StoredExclusions,
     read_bundle_exclusions,
-    read_dataset_exclusions,
     subtract_items,
 )
 from exactring.datasets.stored_keys import KeyProfile, StoredKeyColumn
@@ -47,7 +46,11 @@ from exactring.ingest.keys.digest_tables import (
 )
 from exactring.ingest.keys.evidence import ColumnEvidence, merge_columns
 from exactring.ingest.keys.forms import ValueReading
-from exactring.ingest.keys.job_keys import JobDataset, list_restated_amounts
+from exactring.ingest.keys.job_keys import (
+    JobDataset,
+    list_restated_amounts,
+    list_unstored_companions,
+)
 from exactring.ingest.keys.lifting import collect_rows
 from exactring.ingest.keys.matching import ColumnPlan
 from exactring.ingest.keys.plan import CarriedExclusions
@@ -79,7 +82,9 @@ def read_carried_exclusions(options: PrepareOptions, work_directory: Path) -> Ca
             stored = resolve_added_columns(read_bundle_exclusions(directory.parent), directory)
             return CarriedExclusions(stored, directory)
         read_dataset_package(directory)  # refuses a lost or altered file
-        return CarriedExclusions(read_dataset_exclusions(directory), directory)
+        dataset = JobDataset(directory, manifest)
+        companions = tuple(list_unstored_companions(dataset))
+        return CarriedExclusions(dataset.exclusions, directory, companions=companions)
     features = StoredFeatures(path)
     rules = get_reading_rules(features.preprocessing, manifest.format_version, features.notation)
     stored = features.list_exclusions(options, rules, reader_version=4)

@@ -5,8 +5,11 @@ import random
 
 import pytest
 
+from exactring.datasets.manifest import get_keys_name
 from exactring.errors import InputError
+from exactring.ingest.options import Dialect
 from tests.support.exclusions import exclude_range, write_bundle_preprocessing
+from tests.support.ingest.equal_weeks import read_comparable_files
 from tests.support.ingest.weekly_keys import prepare_week
 
 BRANCHES = ["".join(letters) for letters in itertools.product("ABCDEFGH", repeat=3)]
@@ -94,10 +97,12 @@ def test_text_range_applies_in_the_first_week_with_text_keys(preparer):
     assert prepare_week(preparer, [WIDENED_KEYS], excluded_filters=TEXT_RANGE) == [7, 600, 601]
 
 
-@pytest.mark.parametrize("origin", ["first week", "second week", "job"])
+@pytest.mark.parametrize("origin", ["first week", "reader 5", "second week", "job"])
 def test_earlier_key_with_the_digits_of_an_excluded_one_is_accepted(preparer, origin):
     keys, key, options = OVERLAPPING_KEYS, OVERLAPPING_KEYS[19], {}
-    prepare_week(preparer, [keys], keys[5], *[key] * (origin == "first week"))
+    values = [key] * (origin in ("first week", "reader 5"))
+    dialect = Dialect(reader_version=5) if origin == "reader 5" else None
+    prepare_week(preparer, [keys], keys[5], *values, dialect=dialect)
     if origin == "job":
         section = f'column = "id"\nvalues = ["{key}"]'
         options["preprocessing"] = write_bundle_preprocessing(preparer.output, section)
@@ -109,6 +114,35 @@ def test_earlier_key_with_the_digits_of_an_excluded_one_is_accepted(preparer, or
     for others in kept, keys:
         with pytest.raises(InputError, match=f"'QQQ{key[3:]}' that contain an excluded key"):
             prepare_week(preparer, [[*others, f"QQQ{key[3:]}"]])
+
+
+def test_bundle_of_reader_5_does_not_show_a_key_with_the_digits_of_an_excluded_one(preparer):
+    """After the second bundle, keys[21] is new, and may be a copy of keys[19] in another branch."""
+    keys, exclusions = OVERLAPPING_KEYS, []
+    for first_keys in keys, [*keys[:21], "AAB-2024009999", *keys[22:]]:
+        options = {"dialect": Dialect(reader_version=5), "preprocessing": None}
+        prepare_week(preparer, [first_keys], keys[19], **options)
+        bundle = write_bundle_preprocessing(preparer.output)
+        exclusions.append(read_comparable_files(bundle)["lineage.json"]["exclusions"])
+        with pytest.raises(InputError, match=f"'{keys[21]}' that contain an excluded key"):
+            prepare_week(preparer, [keys], preprocessing=bundle)
+    assert exclusions[0] == exclusions[1]
+
+
+def test_dataset_of_reader_5_without_its_key_file_carries_its_exclusions(preparer):
+    keys = draw_branch_keys()
+    prepare_week(preparer, [keys], keys[0], dialect=Dialect(reader_version=5))
+    (preparer.output / get_keys_name(0)).unlink()
+    assert prepare_week(preparer, [keys]) == [0]
+
+
+def test_keys_that_reader_5_accepted_for_one_dataset_are_refused(preparer):
+    keys, dialect = draw_branch_keys(), Dialect(reader_version=5)
+    prepare_week(preparer, [keys], keys[0], dialect=dialect)
+    changed = [[*keys, f"ZZZ{keys[0][3:]}"]]
+    prepare_week(preparer, changed, allow_unmatched=["id"], dialect=dialect)
+    with pytest.raises(InputError, match="contain an excluded key"):
+        prepare_week(preparer, changed)
 
 
 @pytest.mark.parametrize("stop", [11, 12])

@@ -453,6 +453,28 @@ def test_amounts_with_an_excluded_value_have_no_shape(preparer, roles, later_cel
         assert prepare_week(preparer, [[*amounts[200:], *later_cells]], **roles) == []
 
 
+@pytest.mark.parametrize("roles", [{"keys": ["id"]}, {"ignore": ["id"]}])
+@pytest.mark.parametrize("pattern", ["42{}", "{}5"])
+@pytest.mark.parametrize("index", [EXCLUDED_INDEX, 9])
+def test_longer_number_that_contains_an_excluded_fraction_is_refused(
+    preparer, roles, pattern, index
+):
+    keys = [f"{100_000 + row // 12}.{1 + row % 12:02}".rstrip("0") for row in range(600)]
+    prepare_week(preparer, [keys], keys[index], **roles)
+    for later_keys in [*keys, *map(pattern.format, keys)], [*map(pattern.format, keys)]:
+        with pytest.raises(InputError, match=REFUSAL):
+            prepare_week(preparer, [later_keys], **roles)
+
+
+@pytest.mark.parametrize("roles", [{"keys": ["id"]}, {"ignore": ["id"]}])
+@pytest.mark.parametrize("value", ["0", "12", "12.5"])
+def test_amounts_may_have_the_digits_of_an_excluded_one(preparer, roles, value):
+    amounts = [f"{number / 4:g}" for number in range(600)]
+    expected = prepare_week(preparer, [amounts], value, **roles)
+    later_cells = ["-0.25", "-12", "0.123456789", "12.0625", "12.55", "1250000", "125000.25"]
+    assert prepare_week(preparer, [[*amounts, *later_cells]], **roles) == expected
+
+
 def test_weights_with_a_few_fractions_are_amounts(preparer):
     weights = [str(x / 365.25 + 0.03) if x % 150 == 1 else str(x % 30) for x in range(3000)]
     assert len(prepare_week(preparer, [weights], "0", weight="id", ignore=[])) == 100

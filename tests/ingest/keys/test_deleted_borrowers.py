@@ -1,10 +1,13 @@
 """The categories of a borrower who was deleted upstream, without a sample of the earlier keys."""
 
+import re
+
 import pyarrow as pa
 import pytest
 
 from exactring.ingest.options import Dialect
 from tests.support.exclusions import exclude_values, write_bundle_preprocessing
+from tests.support.ingest.equal_weeks import read_comparable_files
 
 SNAPSHOT = [borrower for borrower in range(3000) if borrower != 7]
 HISTORIES = {
@@ -100,6 +103,34 @@ def test_snapshot_without_a_sample_warns_of_the_keys_that_stay(preparer, history
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="new loans may have the same bytes")
 def test_snapshot_without_a_sample_erases_absent_keys(preparer):
     assert prepare_weeks(preparer, "ignored", SNAPSHOT)[0] == 1
+
+
+@pytest.mark.parametrize("history", ["ignored", "released"])
+def test_parent_without_a_sample_is_equal_for_a_snapshot_and_for_new_loans(preparer, history):
+    """After the loans M0, M1, ..., the snapshot has only new loans, and L7 is unknown."""
+    parents = []
+    for pattern in "L{}", "M{}":
+        preparer.prepare_inputs(build_loans(range(3000), pattern), **HISTORIES[history][0])
+        files = read_comparable_files(write_bundle_preprocessing(preparer.output))
+        # Only the hash of the key file differs, and the hashes that cover it.
+        parents.append(re.sub("[0-9a-f]{64}", "", str(sorted(files.items()))))
+        parents.append(preparer.result.manifest.preprocessing)
+        parents.append(preparer.read_records().categories.tolist())
+    assert parents[:3] == parents[3:]
+
+
+def test_snapshot_in_another_form_has_the_bytes_of_new_loans(preparer):
+    snapshot = build_loans(SNAPSHOT, "M{}")
+    new_loans = build_loans([3000 + item for item in SNAPSHOT]).set_column(0, "id", snapshot["id"])
+    assert snapshot.equals(new_loans)
+    first = preparer.prepare_inputs(build_loans(range(3000)), **HISTORIES["restated"][0])
+    second = preparer.prepare_inputs(
+        new_loans,
+        preprocessing=preparer.output,
+        lifted_exclusions=["id"],
+        excluded_filters=[exclude_values("id", "M3", "M7")],
+    )
+    assert count_erased_keys(first, second) == 0 and "They stay" in str(second.warnings)
 
 
 def test_second_key_does_not_make_restated_new_loans_a_snapshot(preparer):

@@ -25,8 +25,9 @@ def prepare_weeks(preparer, name, records):
     first_week, is_released = (ACCEPTED | REFUSED)[name][0], "released" in name
     filters = [exclude_values("id", first_week[ERASED][1])]
     dialect = Dialect(reader_version=4) if is_released else None
+    roles = {"ignore" if "ignored" in name else "keys": ["id"]}
     preparer.prepare_text(
-        format_week(first_week, 1), keys=["id"], excluded_filters=filters, dialect=dialect
+        format_week(first_week, 1), excluded_filters=filters, dialect=dialect, **roles
     )
     bundle = write_bundle_preprocessing(preparer.output)
     result = preparer.prepare_text(format_week(records, 2), preprocessing=bundle)

@@ -49,9 +49,18 @@ def test_local_midnights_are_days_with_any_time_zone_database(
     assert prepare_week(preparer, [midnights]) == [5]
 
 
-def test_midnight_of_another_database_has_the_bytes_of_a_time_of_day():
-    """A file has the instant in UTC and the name of the zone, but not the writer's offset."""
+@pytest.mark.parametrize(("offset", "minute_count"), [("+00:30", 30), ("+02:00", -60)])
+def test_midnight_of_another_database_has_the_bytes_of_a_time_of_day(
+    preparer, offset, minute_count
+):
+    """A file has the instant in UTC and the name of the zone, but not the writer's offset.
+
+    With a negative minute_count, the times are on the day before the midnights.
+    """
     midnights = pa.array(DAYS).cast(pa.timestamp("ms"))
-    times = pc.add(midnights, pa.scalar(30 * 60_000, pa.duration("ms")))
-    of_other_database = pc.assume_timezone(midnights, "+00:30").cast(pa.int64())
-    assert pc.assume_timezone(times, "Europe/Berlin").cast(pa.int64()).equals(of_other_database)
+    times = pc.add(midnights, pa.scalar(minute_count * 60_000, pa.duration("ms")))
+    times = pc.assume_timezone(times, "Europe/Berlin")
+    assert times.equals(pc.assume_timezone(midnights, offset).cast(times.type))
+    prepare_week(preparer, [DAYS], "2020-03-15")
+    with pytest.raises(InputError, match="time"):
+        prepare_week(preparer, [times])

@@ -106,6 +106,7 @@ SHORT_COUNTERS = list_records(range(1800), format_short_counter)
 LONG_COUNTERS = list_records(range(1900), format_long_counter)
 ONE_BRANCH = list_records(BORROWERS, lambda borrower: f"AAA-{format_number(borrower)}")
 FRACTIONS = list_records(BORROWERS, lambda x: f"{100_000 + x // 12}.{1 + x % 12:02}")
+LARGER_FRACTIONS = [f"{5_000_000 + x // 12}.{1 + x % 12:02}" for x in BORROWERS]
 SERIES = [f"MG{number}" for number in range(1, 51)]
 FIRST_WEEK = list_records(BORROWERS)
 OTHERS = [item for item in FIRST_WEEK if item[0] != ERASED]
@@ -139,8 +140,14 @@ ACCEPTED = {
     "new short address, or a changed one": build_pair(
         ADDRESSES, delete_erased(ADDRESSES), ["eva.berg@example.com"]
     ),
-    "larger amounts, or copies with a numeric prefix": build_pair(
-        FRACTIONS, FRACTIONS, [f"42{key}" for _, key in FRACTIONS], BORROWERS
+    "larger amounts, or renumbered copies": build_pair(
+        FRACTIONS, FRACTIONS, LARGER_FRACTIONS, BORROWERS
+    ),
+    "larger ignored amounts, or renumbered copies": build_pair(
+        FRACTIONS, FRACTIONS, LARGER_FRACTIONS, BORROWERS
+    ),
+    "file of larger ignored amounts, or renumbered keys": build_pair(
+        FRACTIONS, [], LARGER_FRACTIONS, BORROWERS
     ),
     "two whole branches after a released bundle, or copies": build_pair(
         CODES, CODES, [key.replace("LN", "MG") for _, key in CODES], BORROWERS
@@ -167,6 +174,12 @@ REFUSED = {
     ),
     "series with the excluded number, or a prefix": build_pair(
         FIRST_WEEK, FIRST_WEEK, [f"MG{key}" for _, key in FIRST_WEEK[:50]], range(50)
+    ),
+    "larger amounts that end in the excluded one, or a numeric prefix": build_pair(
+        FRACTIONS, FRACTIONS, [f"42{key}" for _, key in FRACTIONS], BORROWERS
+    ),
+    "placeholder among ignored amounts, or masked copies": build_pair(
+        FRACTIONS, FRACTIONS, ["pending"] * 50, range(50)
     ),
     "new branch, or another prefix": build_pair(ONE_BRANCH, ONE_BRANCH, ["AAB-100007"]),
     "counter that reaches the excluded number, or another branch": build_pair(

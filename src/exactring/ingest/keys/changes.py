@@ -8,7 +8,7 @@ import numpy as np
 
 from exactring.datasets.stored_keys import ROW_BYTES, KeyProfile, KeyShape
 from exactring.ingest.keys.counters import CounterComparison, is_one_counter, summarize_shapes
-from exactring.ingest.keys.digest_tables import FORM_BITS, decode_rows, find_rows
+from exactring.ingest.keys.digest_tables import FORM_BITS, Rows, decode_rows, find_rows
 from exactring.ingest.keys.evidence import (
     CHANCE_SCALE,
     ColumnEvidence,
@@ -29,6 +29,7 @@ from exactring.ingest.keys.shapes import (
     OPAQUE_PATTERNS,
     SAMPLE_SIZE,
     decode_shape,
+    describe_forms,
     estimate_key_count,
     thin_sample,
 )
@@ -198,7 +199,7 @@ class KeyComparison:
                 "that have a time, unlike earlier ones", self._total.list_shape_examples()
             )
         if self._has_amounts():
-            return self._find_currency_codes()
+            return self._find_currency_codes() or self._find_extended_fraction()
         if (
             self._column.kind == "number"
             and self._patterns & _FRACTION_PATTERNS
@@ -320,6 +321,15 @@ class KeyComparison:
     def _find_contained_value(self) -> Change | None:
         for index, evidence in enumerate(self._files):
             if keys := [item.key for item in evidence.containing_keys if self._is_changed(item)]:
+                return Change("that contain an excluded key", keys, index)
+        return None
+
+    def _find_extended_fraction(self) -> Change | None:
+        """Many amounts have the digits of an excluded 0, so only a value with a point counts."""
+        entries = list_known_entries(self._column)
+        for index, evidence in enumerate(self._files if self._is_key else ()):
+            items = filter(self._is_changed, evidence.containing_keys)
+            if keys := [x.key for x in items if _extends_fraction(x.key, entries[x.entry_index])]:
                 return Change("that contain an excluded key", keys, index)
         return None
 
@@ -474,6 +484,12 @@ class KeyComparison:
             if not is_usual:
                 shapes[code] = item
         return shapes
+
+
+def _extends_fraction(key: str, entry: Rows) -> bool:
+    """Return whether key is the fraction of the sample entry with a prefix or a suffix."""
+    parts = (x for index in range(1, len(key)) for x in (key[index:], key[:index]) if "." in x)
+    return entry[1] in describe_forms(build_text_array(parts)).entries[:, 1]
 
 
 def _has_fractions(shapes: Sequence[KeyShape]) -> bool:

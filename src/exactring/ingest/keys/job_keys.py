@@ -21,7 +21,15 @@ from msgspec.structs import replace
 
 from exactring.datasets.bitmaps import get_bitmap_name, open_bitmap
 from exactring.datasets.key_files import KeyFile
-from exactring.datasets.manifest import ColumnKind, KeyType, Manifest, ValueRules, read_manifest
+from exactring.datasets.manifest import (
+    ColumnKind,
+    KeyType,
+    Manifest,
+    ValueRules,
+    get_keys_name,
+    read_manifest,
+)
+from exactring.datasets.parts import read_part_table
 from exactring.datasets.stored_exclusions import (
     StoredExclusion,
     StoredExclusions,
@@ -81,6 +89,7 @@ from exactring.ingest.values.text import build_text_array
 from exactring.job.arrays import Int64Array
 from exactring.numerics.sampling.excluded_records import ExcludedRecords
 from exactring.numerics.sampling.ranges import merge_ranges
+from exactring.object_store import is_present
 
 _PART_RECORD_COUNT = 1 << 20
 _MAX_KEY = 2**63 - 1
@@ -184,7 +193,9 @@ def select_job_records(dataset: JobDataset, column_filter: ColumnFilter) -> JobS
         ),
         distinct=DigestTable(content=collect_rows(stored.items, name, "distinct").tobytes()),
         has_given_dates=given.has_dates(),
-        given_sample=sample.tobytes() * _needs_companions(dataset, name),
+        # A run on a dataset of reader 5 keeps its lineage, which has no companions.
+        given_sample=sample.tobytes()
+        * (_needs_companions(stored.get_column(name)) and not dataset.has_reader_5),
     )
     has_dates = not list_date_formats(dataset.date_rules, name)
     for first_index, part in _match_parts(dataset, column, has_dates, None, given.values):
@@ -246,12 +257,26 @@ def select_job_records(dataset: JobDataset, column_filter: ColumnFilter) -> JobS
     return JobSelection(records, items, value_records)
 
 
-def _needs_companions(dataset: JobDataset, name: str) -> bool:
-    """A profile with few affixes knows each branch. A run of reader 5 keeps its lineage."""
-    stored = dataset.exclusions.get_column(name)
+def _needs_companions(stored: StoredKeyColumn) -> bool:
+    """A profile with few affixes knows each branch."""
     if stored.profile is None or stored.has_unmatched_keys:  # its keys may be changed ones
         return False
-    return not (has_few_affixes(stored.profile) or dataset.has_reader_5)
+    return not has_few_affixes(stored.profile)
+
+
+def list_unstored_companions(dataset: JobDataset) -> list[StoredExclusion]:
+    """Return the "companions" of a dataset of reader 5, which only its key files have."""
+    items, directory = [], dataset.directory
+    for index, key in enumerate(dataset.manifest.key_columns if dataset.has_reader_5 else ()):
+        stored, file_name = dataset.exclusions.get_column(key.name), get_keys_name(index)
+        if not (stored.value_sample and stored.kind == "text" and _needs_companions(stored)):
+            continue
+        if is_present(directory / file_name) or file_name in read_part_table(directory):
+            column = _plan_column(dataset.manifest, key.name, ())
+            parts = _match_parts(dataset, replace(column, given_sample=stored.value_sample), False)
+            digests = thin_companions(*(part.companions for _, part in parts)).tobytes()
+            items.append(StoredExclusion(column=key.name, kind="companions", digests=digests))
+    return items
 
 
 def count_job_records(selections: Sequence[JobSelection]) -> list[StoredExclusion]:

@@ -53,6 +53,7 @@ class CarriedExclusions(NamedTuple):
     undecided_ranges: tuple[StoredExclusion, ...] = ()  # as in ColumnPlan
     # For formats 1 to 3: returns the profile of a column from its key file, or None without one.
     profile_key_file: Callable[[str], KeyProfile | None] | None = None
+    companions: tuple[StoredExclusion, ...] = ()  # from list_unstored_companions
 
     def read_profiled_column(self, name: str) -> StoredKeyColumn:
         """Return the column before any lift. Without a stored profile, this reads its key file."""
@@ -333,6 +334,8 @@ def _plan_column(
         value_sample=kept.sample.tobytes(),
     )
     is_amount = _is_amount(plan, name) and len(kept.distinct) == 0
+    is_kept = plan.reads_all_key_cells and name not in list_lifted_columns(options)
+    items = *exclusions.items, *carried.companions * is_kept
     column_plan = ColumnPlan(
         stored=stored,
         kind=kind,
@@ -352,7 +355,7 @@ def _plan_column(
         global_codes=() if name in plan.feature_kinds else (*list_global_codes(plan.rules, name),),
         given_sample=sample.tobytes(),
         has_earlier_forms=plan.reads_all_key_cells and bool(table or len(kept.lifted_rows)),
-        companions=collect_rows(exclusions.items, name, "companions").tobytes(),
+        companions=collect_rows(items, name, "companions").tobytes(),
     )
     if amount_profile:
         earlier = replace(
