@@ -8,7 +8,7 @@ In the second history of a pair, the erased borrower has a record under a key th
 `tests/ingest/keys/test_equal_weeks.py` checks for each pair that the bytes are equal, which result `prepare` gives, and, as an expected failure, the other history.
 
 The argument needs a key that the first week lacked, and that is no variant of one. It therefore does not excuse the refusal of an unchanged file, or of earlier keys in another spelling.
-One such refusal remains: an earlier key with an excluded key's number, among over 64 branches, if the parent is of 20c8de82, or if the excluded key is new and has no record. The parent has only a sample of its keys,
+One such refusal remains: an earlier key with an excluded key's number, among over 64 branches, if the parent is a bundle of 20c8de82, or if the excluded key is new and has no record. The parent has only a sample of its keys,
 so first weeks with and without that key give the same profile, and in the second case the key is the excluded loan under another branch.
 
 | Ordinary week | Changed week with its bytes | Result |
@@ -22,12 +22,14 @@ so first weeks with and without that key give the same profile, and in the secon
 | `Eva Bergman` is deleted, and `Eva Berg`, the shortest name so far, is new | Her name was truncated | The same |
 | She is deleted, and a longest name is new | She has a married name | The same |
 | She is deleted, and `eva.berg@example.com` is new | Her address has changed | The same |
-| New, larger amounts in a column of fractions of several sizes | Copies of keys like `100021.01` with a numeric prefix | Accepted |
+| New, larger amounts in a column of fractions of several sizes | Keys like `100021.01` that were renumbered, or copies of them | Accepted |
 | After a bundle of d4ffc713 or earlier: a second branch `MG`, for a sixth of the numbers of `LN` or for all | Copies under `MG` | Accepted |
 | After such a bundle: a second series of random keys | Hashed copies | Accepted |
 | A new series in a rolling window | A renumbered file | Refused |
 | A new series in a panel | A portfolio that moved to new keys | Refused |
 | A new series `MG100000`, ... with the excluded number | Copies with a prefix | Refused |
+| Larger amounts, of which one ends in the excluded fraction | Copies of such keys with a numeric prefix | Refused |
+| New loans with `pending` in an ignored column of amounts | Masked copies | Refused |
 | A new branch's `AAB-100007` beside the excluded `AAA-100007` | A copy under another prefix | Refused |
 | One of 100 branches gets the number of a deleted, excluded key | That loan moved to this branch | Refused |
 | 200 counters reach 10 while their 7 leaves the window | Each 7 was rounded to 10 | Refused |

@@ -16,6 +16,9 @@
 | A model of readers 1 to 3, beside decimal commas | Training on the code `2.000` and on the number `2` gives the same dataset hash, and no shapes were stored. For the first model the new cell is its known category, and for the second it is an unknown 2000 |
 | A later dataset of such a model | The same two vocabularies. Reading the cell as 2000 would take the first model's trained row from it, and merging `2,0` with `2` would drop one of two trained rows |
 
+**Attempt.** A later dataset was made to apply the decimal mark. On the unchanged training file with the categories `2,0`, `2`, `1,5`, `2.000`, `1.234` and `A`, four of the six lost their trained rows, and three of those became new keys.
+A cell `2,0` that the vocabulary lacks is no safer: in a column of lists like `1,5` it is a new list, and those models read such a column as lists.
+
 **Tests.** Those from `test_model_of_reader_4_refuses_a_grouped_category_that_would_be_a_known_one` to `test_later_dataset_of_reader_3_names_the_categories_that_ignore_the_mark` in `tests/ingest/test_undecided_categories.py`.
 
 **Cost.** That refusal, which `--decimal-mark` ends.

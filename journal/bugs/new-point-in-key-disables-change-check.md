@@ -14,4 +14,4 @@ A third test found that an ignored column of mostly zeros was still refused. It 
 
 **Cost.** Such a `--key` of real amounts may then be refused.
 
-**What remains.** In an ignored column, or as copies beside the originals, fractional keys of several sizes that change to other numbers look like new amounts.
+**What remains.** In an ignored column, or as copies beside the originals, fractional keys of several sizes that change to other numbers look like new amounts, unless they [extend an excluded one](new-extended-fraction-escapes.md).

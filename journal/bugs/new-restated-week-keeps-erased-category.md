@@ -4,7 +4,7 @@
 
 **Cause.** Only the sample of earlier keys could show a full snapshot, and those weeks have none.
 
-**Fix.** A restated column is compared with the sample that it had before. Where there is none, the keys stay with a warning that counts them: a snapshot then has the bytes of a file of as many new loans, whose absent keys must stay.
+**Fix.** A restated column is compared with the sample that it had before. An earlier dataset [has its key files](new-earlier-dataset-hides-snapshot.md). Where there is neither, the keys stay with a warning that counts them: a snapshot then has the bytes of a file of as many new loans, whose absent keys must stay.
 
 The first fix took 90% of each vocabulary for a snapshot. The independent test of that fix found that it erased trained rows for a file of new loans, and changed the hashes of reader 5.
 It also found that a second key like the region made restated new loans a snapshot, as in 20c8de82; the restated column's own comparison now decides.

@@ -5,7 +5,7 @@
 
 **An unchanged file of 100 branches** was refused in every week if one branch had the number of an excluded key. The profile lists only 64 affixes, so that key looked like the excluded one under a new prefix.
 A dataset and a job now store the sample entries of the included keys with the digits of an excluded one, as items of kind `companions`, and later weeks skip those.
-A value that is new in a later week has no such list, so the input that has its record decides, as it does for variants. A parent of 20c8de82 has none either, and its first week is refused until the exclusions are restated.
+A value that is new in a later week has no such list, so the input that has its record decides, as it does for variants. A bundle of 20c8de82, unlike [its dataset](new-released-dataset-lacks-companions.md), has none either, and its first week is refused until the exclusions are restated.
 A job on an `--allow-unmatched` dataset stores none; the independent test of this fix found that it had made a refused copy acceptable.
 Listing more affixes was rejected: it would also accept a loan that moves to a known branch with its number.
 

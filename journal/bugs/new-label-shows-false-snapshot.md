@@ -1,0 +1,11 @@
+# A file of new loans counted as a snapshot, and lost trained embedding rows
+
+**Found by** the independent test of input. With `--exclude-value default=` carried, a first exclusion on an ignored column that selected no record erased 234 of 1,177 employers, although `--key loan_id` had no earlier key.
+
+**Cause.** Any column with a sample could show a snapshot for a column without one, and every file repeats the keys of a label.
+
+**Fix.** Only identifiers count, and the one with the most keys decides. If another one disagrees, or there is none, the keys stay with a warning. A column with its own sample still decides for itself. Reader 5 repeats its results.
+
+**Test.** `test_only_the_identifier_shows_a_snapshot_for_another_column` in `tests/ingest/keys/test_deleted_borrowers.py`.
+
+**Cost.** A real snapshot whose only samples are of features or labels now keeps the absent keys, with that warning.
