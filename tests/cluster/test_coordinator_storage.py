@@ -9,6 +9,7 @@ import msgspec
 import pytest
 from msgspec.structs import force_setattr
 
+from exactring.cluster import protocol
 from exactring.cluster.control import events
 from exactring.cluster.coordinator.candidate import Candidate
 from exactring.cluster.coordinator.job_guard import JobGuard
@@ -177,3 +178,34 @@ def test_slow_check_of_a_long_list_keeps_the_term(storage, tmp_path, monkeypatch
 
     monkeypatch.setattr(blob_store, "read_parts", read_slowly)
     assert asyncio.run(load_blobs()) is None
+
+
+def test_reads_of_a_blob_do_not_hide_a_stuck_write(storage, tmp_path, monkeypatch):
+    may_write, directory = threading.Event(), open_run_blobs(tmp_path).directory
+    blob_hash = blob_store.BlobStore(directory).add_blob(b"content")
+
+    async def record_history():
+        async with run_candidate(storage, tmp_path) as candidate:
+            driver, deadline_s = await wait_until(lambda: candidate.driver), time.monotonic() + 10
+            monkeypatch.setattr(HistoryStore, "store_published", lambda *_: may_write.wait())
+            driver._failure_timeout_s = 0.2
+            driver._perform_action(events.Record(HISTORY), {})
+            while not driver.write_problem and time.monotonic() < deadline_s:
+                candidate.blobs.store._verified.clear()
+                await asyncio.to_thread(candidate.blobs.read_blob, blob_hash)  # as a backup does
+            may_write.set()
+            return driver.write_problem
+
+    assert "TimeoutError" in (asyncio.run(record_history()) or "")
+
+
+def test_a_closed_connection_awaits_no_publication(storage, tmp_path):
+    async def measure_stall_s():
+        async with run_candidate(storage, tmp_path) as candidate:
+            driver = await wait_until(lambda: candidate.driver)
+            # The leader closes a connection without a Hello, as it does that of a silent worker.
+            driver._deliver(1, protocol.Heartbeat(0.0, activity="working", awaits_publication=True))
+            driver._watchdog.add_interval(1.0, lacks_machines=False)
+            return driver._watchdog.stall_s
+
+    assert asyncio.run(measure_stall_s()) == 0

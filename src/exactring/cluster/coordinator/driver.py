@@ -240,6 +240,7 @@ class LeaderDriver:
                     connection.send(frames[id(message)])
             case events.Close(connection_id):
                 self._backups.observe_message(connection_id, None)
+                self._watchdog.observe_message(connection_id, None)
                 if connection := self._connections.get(connection_id):
                     connection.close()
             case events.Record(history):

@@ -73,7 +73,7 @@ class CoordinatorStorage:
         self._mirror.record_progress = self.progress.record_progress
         self._is_mirror_damaged = False
         self._store_thread = ThreadPoolExecutor(1, "store")
-        self._disk_thread = ThreadPoolExecutor(1, "mirror")
+        self._disk_thread = ThreadPoolExecutor(1, "mirror", self.progress.register_thread)
 
     async def call_store(self, call: Callable[[], Result]) -> Result:
         return await asyncio.wrap_future(self._store_thread.submit(call))
