@@ -16,15 +16,17 @@ from exactring.cluster.worker.resources import Resources
 from exactring.cluster.worker.state.loading import ChunksUnavailableError
 from exactring.datasets.bitmaps import Bitmaps
 from exactring.datasets.manifest import RECORDS_NAME
+from exactring.datasets.mounts import is_unmounted
 from exactring.datasets.shard_cache import delete_cached_shards
 from exactring.datasets.source import RecordSource, open_source
+from exactring.errors import InputError
 from exactring.job.arrays import Batch, Int64Array
 from exactring.job.layout import Layout
 from exactring.job.spec import Job
 from exactring.numerics.model.compute_weights import ComputeWeights
 from exactring.numerics.sampling.schedule import Schedule
 from exactring.numerics.slice_trainer import SliceTrainer
-from exactring.object_store import S3Path, parse_path
+from exactring.object_store import S3Path, StoreUnavailableError, parse_path
 from exactring.step.slice_pass import ReadRecords
 from exactring.storage.bitmap_cache import delete_cached_bitmaps, load_cached_bitmaps
 from exactring.storage.blob_store import Copy
@@ -123,12 +125,12 @@ def needs_records(settings: WorkerSettings, plan: Plan) -> bool:
 
 
 def reopen_records(engine: Engine, plan: Plan) -> Engine:
-    """Open a local dataset again if it was repaired or replaced."""
+    """Open a local dataset again if it was repaired or replaced, but not while it is absent."""
     settings = engine.resources.settings
     if isinstance(engine.source, PagePrefetcher) or not needs_records(settings, plan):
         return engine
     versions = _read_file_versions(get_dataset(settings, plan))
-    if engine.source and versions == engine.file_versions:
+    if engine.source and versions in (engine.file_versions, ()):
         return engine
     return engine._replace(
         source=_open_records(settings, plan, engine.schedule), file_versions=versions
@@ -153,7 +155,21 @@ def _open_records(
     if isinstance(dataset, S3Path) and plan.job.synthetic is None:
         directory = settings.data_directory / SHARD_DIRECTORY
         return PagePrefetcher(plan.job, schedule, dataset, directory, settings.max_cache_bytes)
-    return open_source(plan.job, dataset)
+    was_unmounted = _is_unmounted(dataset)
+    try:
+        return open_source(plan.job, dataset)
+    except InputError as error:
+        if was_unmounted or _is_unmounted(dataset):
+            message = f"cannot read {dataset}, whose file system may be unmounted: {error}"
+            raise StoreUnavailableError(message) from error
+        raise
+
+
+def _is_unmounted(dataset: Path | None) -> bool:
+    """The coordinator has found its own path, and this machine's start has found that of --data."""
+    with suppress(OSError):  # open_source reports it
+        return is_unmounted(dataset, was_read=False, was_found=True)
+    return False
 
 
 def create_engine(

@@ -15,13 +15,14 @@ from typing import Any
 
 from exactring.cluster.client import UnavailableError
 from exactring.cluster.settings import WorkerSettings
+from exactring.datasets.mounts import is_unmounted
 from exactring.datasets.remote_dataset import RemoteDataset
 from exactring.datasets.source import open_source
 from exactring.errors import InputError, OverflowRefusal
 from exactring.kernels.threads import ThreadPool
 from exactring.numerics.sampling.schedule import Schedule
 from exactring.numerics.step_summary import StepSummary
-from exactring.object_store import S3Path, parse_path
+from exactring.object_store import parse_path
 from exactring.replay.intervals.client import IntervalClient
 from exactring.replay.intervals.loading import Result, TrainerLoader, retry_while_unavailable
 from exactring.replay.intervals.messages import Assignment, Mismatch, TaskInput, TaskReport
@@ -34,7 +35,6 @@ from exactring.storage.checkpoints.store import CheckpointStore
 from exactring.storage.ledger.comparison import describe_mismatch
 from exactring.storage.ledger.entry import LedgerEntry
 from exactring.system import failpoints
-from exactring.system.files import find_file, list_directory
 
 HEARTBEAT_INTERVAL_S = 0.1
 BLOCKED_TIMEOUT_COUNT = 60  # failure timeouts without processor time, after which a runner exits
@@ -150,13 +150,9 @@ class IntervalRunner:
         return self._retry_request(read_if_mounted)
 
     def _is_unmounted(self, dataset: Path | None) -> bool:
-        """An unmounted file system leaves an empty directory, or none."""
-        if dataset is None or isinstance(dataset, S3Path) or list_directory(dataset):
-            return False
-        if self._has_read_dataset:
-            return True
-        mount_point = next(filter(find_file, (dataset, *dataset.absolute().parents)))
-        return self._is_coordinator_path and not list_directory(mount_point)
+        return is_unmounted(
+            dataset, was_read=self._has_read_dataset, was_found=self._is_coordinator_path
+        )
 
     def _load_pages(self, trainer: LocalTrainer) -> None:
         if pages := self._pages:
