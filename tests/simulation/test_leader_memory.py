@@ -200,3 +200,23 @@ def test_one_voter_that_ignores_proposals_does_not_end_the_term(world, monkeypat
     run_until_step(world, 200)
     assert count_events(world, "slow_voters_replaced") > 0
     assert count_events(world, "resigned") == 0
+
+
+def test_wrong_connection_id_ends_the_term(world):
+    next(iter(get_leader(world)._roster.workers.values())).connection_id ^= 64
+    run_until_step(world, 90)
+    assert count_events(world, "resigned") == 1
+
+
+def test_flipped_training_flag_is_restored_by_the_next_save(world):
+    get_leader(world)._state.recovery.generation.is_training = False
+    run_until_step(world, 60)
+    assert get_leader(world).get_status(True).state == "running"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="most flags have no second copy")
+def test_flipped_halting_flag_does_not_delay_a_stop(world):
+    get_leader(world)._state.recovery.generation.is_halting = True
+    next(iter(world.coordinators.values())).stop_job()
+    world.clock.run_until(world.clock.now_s + 300, lambda: get_leader(world).is_done)
+    assert get_leader(world).get_status(True).state == "stopped"

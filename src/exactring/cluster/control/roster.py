@@ -24,6 +24,7 @@ from exactring.cluster.protocol import (
     MachineState,
     TimeUsage,
 )
+from exactring.errors import CorruptionError
 from exactring.storage.commit_record import Blame, MachineId
 from exactring.storage.ledger.entry import LedgerEntry, find_broken_link
 from exactring.system.version import VERSION, find_version_problem
@@ -447,7 +448,9 @@ class Roster:
         oldest_s = context.now_s - timeout_s
         suspect_stall_s, silent_workers = self.disk_stalls.suspect_stall_s, []
         stalls_s: dict[MachineId, float] = {}
-        for worker in self.workers.values():
+        for connection_id, worker in self.workers.items():
+            if worker.connection_id != connection_id:  # its messages would reach another, or none
+                raise CorruptionError(f"the id of connection {connection_id} changed in memory")
             if worker.heard_at_s < oldest_s:
                 silent_workers.append(worker)
             elif (heartbeat := worker.heartbeat).disk_stall_s or heartbeat.probe_stall_s:

@@ -238,6 +238,8 @@ class Generation:
         if saved := self.saves.announce_publication():
             self.save_count += 1
             self.is_complete = saved.is_last
+            if self.plan and saved.step > self.plan.step:
+                self.is_training = True  # again, in case the flag has flipped
 
     def _keep_holders(self, point: RestorePoint, previous: "Generation") -> Int32Array | None:
         """Return the holders of previous that are members, if they are enough."""
