@@ -25,6 +25,7 @@ from exactring.numerics.held_state import HeldState
 from exactring.numerics.model.compute_weights import ComputeWeights
 from exactring.numerics.model.forward import ALL_UNITS
 from exactring.numerics.model.statistics import DENSE_TOTAL_INDEX, GRADIENT_CHECKSUM_INDEX
+from exactring.numerics.sampling.step_samples import StepSamples
 from exactring.numerics.slice_trainer import SliceTrainer
 from exactring.numerics.weights_hash import WeightsDigest
 from exactring.step.collective.dataflow import Dataflow, Graph
@@ -90,6 +91,7 @@ class StepOutcome(NamedTuple):
     digest: WeightsDigest
     worker_reports: Int64Array  # the table that review_reports gives to all workers
     assignment: Int64Array  # what it gives to this worker alone
+    chain_hashes: tuple[str, str]  # what hash_entry gives on the two roots
 
 
 class StepExecutor:
@@ -128,6 +130,9 @@ class StepExecutor:
         self._row_checks, self._holder_checks = RowChecks(context), HolderChecks(context)
         self._ready_sources, self._ready_targets = _pair_holder_only_workers(plan, rank)
         self.review_reports: Review = share_member_values  # runs on rank 0, on all workers' reports
+        # It runs on both roots, on the samples, statistics, update counts and digest of a step.
+        self.hash_entry: Callable[[StepSamples, Int64Array, Int64Array, WeightsDigest], str]
+        self.hash_entry = lambda *_: ""
         self._previous_records = StepRecords()
         self._peers: tuple[set[int], set[int]] = set(), set()  # as in list_peers
         self._step_graphs: dict[bool, Graph] = {}  # by whether the step is recomputed
@@ -312,10 +317,22 @@ class StepExecutor:
             predecessors = [graph.add_task(run, (), predecessors=predecessors)]
         # The next backward pass overwrites what any of this step's tasks may read.
         graph.add_barrier(functools.partial(self._release_units, ALL_UNITS))
-        self._tree.add_round_trip(graph, False, lambda reports: self.review_reports(reports))
+        self._tree.add_round_trip(
+            graph,
+            False,
+            lambda reports: self.review_reports(reports),
+            lambda sums, digest: self._hash_entry(sums[_CHECKSUM_COUNT:], digest),
+        )
         if is_recomputed:
-            self._confirmation.tree.add_round_trip(graph, False, omit_member_values)
+            self._confirmation.tree.add_round_trip(
+                graph, False, omit_member_values, self._hash_entry
+            )
         return graph
+
+    def _hash_entry(self, sums: Int64Array, digest: WeightsDigest) -> str:
+        assert self._step is not None
+        statistics, update_counts = self._confirmation.split_terms(sums)
+        return self.hash_entry(self._step.slices.own.samples, statistics[0], update_counts, digest)
 
     def _release_units(self, stop_unit: int, _: list[Any]) -> None:
         if self._next_step:
@@ -421,7 +438,12 @@ class StepExecutor:
         if not np.array_equal(totals[1], confirmed_totals[1]):
             raise ChecksumError(f"in step {step}, second holders got other counts of their bounds")
         return StepOutcome(
-            totals[0][0], totals[1], result.digest, result.member_values, result.own_values
+            totals[0][0],
+            totals[1],
+            result.digest,
+            result.member_values,
+            result.own_values,
+            (result.chain_hash, confirmed.chain_hash),
         )
 
     def _verify_checksums(self, step: int, checksums: StepChecksums) -> None:

@@ -42,6 +42,7 @@ class StepResult(NamedTuple):
     update_counts: Int64Array
     digest: WeightsDigest
     flags: int  # the OR of all workers' flags
+    chain_hashes: tuple[str, str]  # as in StepOutcome
 
 
 class StepPipeline:
@@ -109,7 +110,7 @@ class StepPipeline:
             raise ChecksumError("the processed samples are not the scheduled ones")
         self._adopt_assignment(number, outcome.assignment)
         sums = outcome.statistics, outcome.update_counts
-        return StepResult(samples, *sums, outcome.digest, report.flags)
+        return StepResult(samples, *sums, outcome.digest, report.flags, outcome.chain_hashes)
 
     def set_last_step(self, number: int) -> None:
         """Start no step after number. All workers must call it before they run that step."""

@@ -40,6 +40,8 @@ class Summary(NamedTuple):
 # Rank 0 turns the member values, one row per rank, into a table for all workers and a table of
 # which each gets only its own row. So what a worker receives need not grow with the worker count.
 Review = Callable[[Int64Array], tuple[Int64Array, Int64Array]]
+# A root turns the sums and the digest into the chain hash of the step's ledger entry.
+HashEntry = Callable[[Int64Array, WeightsDigest], str]
 
 
 def share_member_values(member_values: Int64Array) -> tuple[Int64Array, Int64Array]:
@@ -56,6 +58,7 @@ class Result(NamedTuple):
     own_values: Int64Array  # this worker's row of its other table
     chunk_values: Int64Array  # one per copied chunk, if requested
     digest: WeightsDigest
+    chain_hash: str  # of the step's ledger entry, as the root builds it
 
 
 class _SummaryMessage(msgspec.Struct, array_like=True):
@@ -73,6 +76,7 @@ class _ResultMessage(msgspec.Struct, array_like=True):
     chunk_values: bytes
     weights_hash: str
     tensor_hashes: tuple[str, ...]
+    chain_hash: str = ""
 
 
 class _Envelope(msgspec.Struct, array_like=True):
@@ -130,10 +134,16 @@ class SummaryTree:
         signal = self._context.dataflow.signal
         graph.add_barrier(lambda _: signal(self._own_summary, summarize()), awaits_late=False)
 
-    def add_round_trip(self, graph: Graph, shares_chunk_values: bool, review: Review) -> None:
+    def add_round_trip(
+        self,
+        graph: Graph,
+        shares_chunk_values: bool,
+        review: Review,
+        hash_entry: HashEntry | None = None,
+    ) -> None:
         keys = [self._get_key(Kind.SUMMARY, child) for child in self._children]
         graph.add_task(
-            lambda inputs: self._pass_up(inputs, shares_chunk_values, review),
+            lambda inputs: self._pass_up(inputs, shares_chunk_values, review, hash_entry),
             [self._own_summary, *keys],
             (),
             self.payload_limit,
@@ -154,7 +164,13 @@ class SummaryTree:
     def _get_key(self, kind: Kind, node: int) -> FrameKey:
         return FrameKey(kind, int(self._is_confirming), self._ranks[node])
 
-    def _pass_up(self, inputs: list[Any], shares_chunk_values: bool, review: Review) -> None:
+    def _pass_up(
+        self,
+        inputs: list[Any],
+        shares_chunk_values: bool,
+        review: Review,
+        hash_entry: HashEntry | None,
+    ) -> None:
         failpoints.hit("ring.summary")
         own: Summary = inputs[0]
         sums = own.sums.copy()
@@ -178,8 +194,11 @@ class SummaryTree:
             member_count = len(self._context.plan.members)
             shared_values, own_values = review(_order_rows(member_table, member_count, "rank"))
             tables = shared_values, None if own.chunk_values is None else chunk_table
-            result = _encode(self._build_result(sums, *tables, shares_chunk_values))
-            self._pass_down(result.tobytes(), own_values)
+            result = self._build_result(sums, *tables, shares_chunk_values)
+            if hash_entry:
+                digest = WeightsDigest(result.weights_hash, result.tensor_hashes)
+                result.chain_hash = hash_entry(sums, digest)
+            self._pass_down(_encode(result).tobytes(), own_values)
         else:
             message = _SummaryMessage(sums.tobytes(), member_table.tobytes(), chunk_table.tobytes())
             self._context.send(self._get_key(Kind.SUMMARY, self._parent), _encode(message))
@@ -236,6 +255,7 @@ class SummaryTree:
                 subtree_values[0],
                 _read_array(message.chunk_values),
                 WeightsDigest(message.weights_hash, message.tensor_hashes),
+                message.chain_hash,
             )
         except (ValueError, *DECODE_ERRORS) as error:
             raise MalformedFrame(f"bad result: {error}") from error

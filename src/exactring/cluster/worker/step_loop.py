@@ -19,15 +19,20 @@ from exactring.cluster.worker.resources import Resources, Send
 from exactring.cluster.worker.state.retained_state import RetainedTrainingState
 from exactring.cluster.worker.state.saving import SaveFlags, Saver, is_end_due, is_save_due
 from exactring.errors import MismatchError
+from exactring.job.arrays import Int64Array
 from exactring.job.layout import Layout
 from exactring.numerics.held_state import HeldState
+from exactring.numerics.sampling.step_samples import StepSamples
 from exactring.numerics.step_summary import summarize_step
+from exactring.numerics.weights_hash import WeightsDigest
 from exactring.step.executor import StepExecutor
 from exactring.step.ledger_entries import build_start_entry, build_step_entry
 from exactring.step.pipeline import SliceSource, StepPipeline
 from exactring.storage.directories.stored_runs import mark_run_resumed
 from exactring.storage.ledger.comparison import describe_mismatch
+from exactring.storage.ledger.entry import LedgerEntry
 from exactring.system import failpoints
+from exactring.transport.errors import ChecksumError
 
 _STEP_TIME_DECAY = 0.75
 
@@ -58,7 +63,8 @@ class StepLoop:
     ) -> None:
         self._resources, self._start, self._plan, self._layout = resources, start, plan, layout
         self._held_state, self._retained_state = held_state, retained_state
-        self._executor = executor
+        self._executor, executor.hash_entry = executor, self._build_entry
+        self._pending_entry: tuple[LedgerEntry, str | None] | None = None  # with its overflow
         self._saver, self._send, self._get_save_flags = saver, send, get_save_flags
         self._pipeline = StepPipeline(
             executor,
@@ -73,6 +79,7 @@ class StepLoop:
 
     def close(self) -> None:
         self._pipeline.close()
+        self._executor.hash_entry = lambda *_: ""  # a cycle would keep the snapshot of a save
 
     def request_first_pages(self, prefetcher: PagePrefetcher) -> None:
         """A change shifts the slices. Their pages need no weights, unlike a pilot's choice."""
@@ -173,20 +180,39 @@ class StepLoop:
         if is_last or self._plan.archives.includes_step(step):
             self._saver.wait_until_published()
 
+    def _build_entry(
+        self,
+        samples: StepSamples,
+        statistics: Int64Array,
+        update_counts: Int64Array,
+        digest: WeightsDigest,
+    ) -> str:
+        """Keep the running step's entry, and return its chain hash. A root calls it early."""
+        job, previous = self._plan.job, self._retained_state.entries[-1]
+        step = previous.step + 1
+        summary = summarize_step(job, self._layout, step, statistics, update_counts)
+        entry = build_step_entry(job, previous, step, samples, summary, digest)
+        self._pending_entry = entry, summary.overflow
+        return entry.chain_hash
+
     def _run_step(self, step: int) -> tuple[str | None, SaveFlags]:
         """Apply step, or leave the state as it was and return why the step overflows."""
-        job, previous = self._plan.job, self._retained_state.entries[-1]
-        outcome = self._pipeline.run_step(step, previous.data_cursor, self._get_save_flags)
-        samples = outcome.samples
+        cursor, self._pending_entry = self._retained_state.entries[-1].data_cursor, None
+        outcome = self._pipeline.run_step(step, cursor, self._get_save_flags)
         failpoints.hit("step.before_commit")
-        summary = summarize_step(job, self._layout, step, outcome.statistics, outcome.update_counts)
-        if summary.overflow is not None:
+        if self._pending_entry is None:
+            sums = outcome.statistics, outcome.update_counts
+            self._build_entry(outcome.samples, *sums, outcome.digest)
+        assert self._pending_entry is not None
+        entry, overflow = self._pending_entry
+        if overflow is not None:
             self._held_state.rollback()
             plan = self._executor.context.plan  # a fraction may have omitted the steps before
             if plan.recompute_fraction < 1 and step not in plan.recomputed_steps:
                 raise UnconfirmedOverflowError(step)
-            return summary.overflow, SaveFlags(0)
-        entry = build_step_entry(job, previous, step, samples, summary, outcome.digest)
+            return overflow, SaveFlags(0)
+        if outcome.chain_hashes != (entry.chain_hash,) * 2:  # this copy may be the only one later
+            raise ChecksumError(f"in step {step}, the workers built different ledger entries")
         self._retained_state.commit_step(entry, self._start.generation)
         self._retained_state.slice_size = len(self._pipeline.positions)
         return None, SaveFlags(outcome.flags)
