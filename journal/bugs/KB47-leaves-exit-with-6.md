@@ -40,9 +40,10 @@ The disks are kept, the status names C, and `retire` ends the wait.
 ## An idle job would shrink to two machines: fixed for a finished job
 
 **Fix.** The votes of a finished job move to two machines. A new leader then needs only one of those two, so any two of the last three machines still resume it. No step follows the last one, so two such leaders agree.
-An adopted run has the same voters, but would need both. The independent test of the fixes showed that for a stopped one, so three voters stay while an earlier run is unfinished or unexported.
+An adopted run has the same voters, but would need both. The independent test of the fixes showed that for a stopped one, so three voters stay while an earlier run is unfinished; the proof below applies to that run.
+At first they also stayed for a finished one that was unexported. Its leader now needs only one of the two as well.
 
-**Test.** `test_finished_job_shrinks_to_two_machines_and_resumes_with_any_two` in `tests/simulation/test_overlapping_leaves.py`.
+**Test.** `test_finished_job_shrinks_to_two_machines_and_resumes_with_any_two` in `tests/simulation/test_overlapping_leaves.py`, and `test_finished_job_shrinks_to_two_machines_beside_an_unexported_finished_run` in `tests/cli/test_leaves_with_lost_voters.py`. Both failed before.
 
 **A job that can go on has no fix.** Let A of the voters A, B and C get SIGTERM while the job is stopped, paused or failed. Nothing yet tells these histories apart:
 

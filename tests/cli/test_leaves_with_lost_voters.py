@@ -46,3 +46,27 @@ def test_finished_run_needs_neither_lost_nor_released_voters(
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="c may know a later step")
 def test_voters_of_a_stopped_run_leave_without_the_lost_one(tmp_path, weeks):
     replace_voters(tmp_path, weeks, write_job_file(tmp_path / "1.toml"), "c", "--until-step", 5)
+
+
+@pytest.mark.parametrize(
+    ("names", "store_name"), [("bc", "empty"), ("ab", "first"), ("ac", "empty")]
+)
+def test_finished_job_shrinks_to_two_machines_beside_an_unexported_finished_run(
+    tmp_path, weeks, names, store_name
+):
+    machines, job = weeks.start_machines(names="abc"), write_job_file(tmp_path / "1.toml", steps=12)
+    weeks.run_week(job, "first", "--min-workers", 3)
+    run_id = describe_runs(tmp_path / "a").current.run_id
+    second = write_job_file(tmp_path / "2.toml", steps=12, seed=2)
+    with weeks.start_week(second, "second", "--min-workers", 3):
+        wait_for_status(weeks.url, lambda status: status.state == "finished")
+        machines[0].terminate()
+        assert machines[0].wait(TIMEOUT_S) == 0
+    for machine in machines[1:]:
+        machine.kill()
+        machine.wait(TIMEOUT_S)
+    weeks.start_machines(names=names)
+    with weeks.start_week(job, store_name):
+        status = wait_for_status(weeks.url, lambda status: status.state == "finished")
+        result = run_json_command("export", weeks.url, "--output", tmp_path / "bundle")
+    assert (status.run_id, status.saved_step, result["checkpoint_steps"][-1]) == (run_id, 12, 12)

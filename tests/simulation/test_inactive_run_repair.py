@@ -127,7 +127,7 @@ def test_leave_of_full_voters_completes_the_adoption_of_their_run():
 
 @pytest.mark.parametrize(
     ("is_finished", "is_exported", "exit_code"),
-    [(False, False, 6), (False, True, 6), (True, False, 6), (True, True, 0)],
+    [(False, False, 6), (False, True, 6), (True, False, 0), (True, True, 0)],
 )
 def test_finished_job_keeps_three_voters_for_an_adopted_run(is_finished, is_exported, exit_code):
     world = create_steady_world(6, timeout_s=1.0, step_count=20)

@@ -237,9 +237,11 @@ def _has_shrunk_after_end(decision: Decision, evidence: Evidence) -> bool:
     No step follows its last one, so it resumes without one voter, as it did with three.
     """
     record = decision.newest
-    if record is None or record not in decision.published or record.unconfirmed:
+    if record is None or record.unconfirmed or len(record.members) != 2:
         return False
-    has_shrunk = len(record.members) == 2 < record.machine_count
+    has_shrunk = record in decision.published and record.machine_count > 2
+    if evidence.listed_run and decision.source == "list":  # it has another job's voters
+        has_shrunk = evidence.listed_run.is_finished
     return has_shrunk and record.step == evidence.last_step and len(evidence.reports) >= 2
 
 

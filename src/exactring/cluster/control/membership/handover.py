@@ -221,10 +221,9 @@ class Handover:
         is_named |= publisher.may_finish_adoption()  # full disks store it only during a leave
         is_replacement = len(staying) + len(names) > record.machine_count
         keeps_voters = {machine.id for machine in staying}.issuperset(record.members)
-        # An adopted run has the same voters, and would need both of two.
+        # An adopted run has the same voters, and would need both of two unless it is finished.
         is_final = record.step >= self._context.last_step and all(
-            run.deletion or (run.is_finished and not run.needs_voters)
-            for run in self._state.discovery.catalog.runs
+            run.deletion or run.is_finished for run in self._state.discovery.catalog.runs
         )
         has_enough = len(staying) >= MIN_VOTER_COUNT or is_final
         is_due = self._is_training or has_enough or is_replacement or keeps_voters
