@@ -27,11 +27,43 @@ Four real workers on tmpfs disks of 4.3, 5.2 and 6.3 saves ran for 100 s each wi
 
 ## What remains
 
+A checkpoint outlives any R machines only with R + 1 copies of every chunk, and a recomputation takes all chunks from one step. So a spare save takes 1 + 1/R, and stays until its successor is complete.
+Besides, the two published saves stay until the next is published, and nothing is overwritten.
+
 | Case | Why |
 |---|---|
-| Less than 3 + 1/R | No fix. The two published saves stay until the next is published, and nothing is overwritten, which takes 3. A checkpoint outlives any R machines only with R + 1 copies of every chunk |
-| From there to 3.25 + 2/R | Not built. The older save's copies would have to be deleted before that save, and the quarter for the ledger given up |
-| Saves are forced faster than they are copied, with less than 5 + 2/R | No fix while those saves are made. The complete spare save, its successor, two later published saves and the next one are on the disk at once |
+| Less than 3 + 1/R | No fix. Three saves are on the disk at each publication, and one of them needs its copies |
+| From there to 3 + 2/R | The attempt below failed |
+| From there to 3.25 + 2/R | The reserve, below |
+| Saves are forced faster than they are copied, with less than 5 + 2/R | No fix, as shown below |
 | One copy of the state takes C > 30 s | No fix while the steps go on. Just before a copy is complete, the previous one is 2C old, and copies in parallel share the same links. Stopping the steps would cost more time than the recomputation that it bounds, and a recomputation loses no data |
 
-The first and third case are expected failures in `tests/simulation/test_known_copy_issues.py`.
+The first and fourth case are expected failures in `tests/simulation/test_known_copy_issues.py`.
+
+### The attempt: delete the older save's copies before that save
+
+The leader rolled from 3.25 + 1/R on, and had the older save's spare copies deleted as surplus once the newer one had its own. In the simulator, with copies of 2T and one seed:
+
+| Machines, R | Room | Highest age, without and with it | One save is forced just as the copies end |
+|---|---|---|---|
+| 4, 3 | 3.62 and 3.65 | The whole run; 8.3T | A disk is full |
+| 4, 3 | 3.7 | The whole run; 8.3T | It fits, in the reserve |
+| 3, 2 | 3.85 and 3.95 | The whole run; 8.3T | A disk is full |
+| 7, 2 | 3.9 | The whole run; the same | There is no spare save |
+| 7, 2 | 4.1 | The whole run; 8.8T | It fits, in the reserve |
+
+No order of deletions avoids that. Just before the last copy, the disk has 2 + 2/R, and needs all of it for the bound. Up to that moment, two histories are equal: one goes on quietly, and in the other a loss, a notice or an archive forces a save.
+The second then has three choices. The write fails, which quarantines the machine and can pause the job, as in [8.17](8.17-archives-fill-unequal-disks.md). The save waits, and with it the replicas of a lost machine ([KB43](KB43-lost-replicas-wait.md)) or a short notice. Or the older copies go, which is the gap.
+So the bound cannot be promised in this range. It could hold between faults, by the third choice. But a worker would then have to delete chunks during a save, without the leader's word on which are spare. I undid the attempt: a full disk is worse than a recomputation.
+
+### The reserve
+
+With no quarter in reserve, the simulator kept the bound at 3.75 on four machines, and at 3.85 on eight, with 0.08 and 0.18 saves free at the peak. But its disks hold only chunks.
+On a real one, the ledger, the logs and the shard cache grow between the leader's measurement and the peak, and equal measurements precede a disk that then fills and one that does not. Any reserve leaves such a range; a smaller one only narrows it.
+For 300 million parameters on 64 machines, the quarter is about 28 MB.
+
+### Forced saves
+
+Let the saves be forced I apart, by `--save-interval` or by archives, and let the copies of one take C > 3I. Take the moment before some spare save S is complete. Its predecessor is still needed. Three saves have been begun since S, so the two published ones and the next are all later than S.
+That makes five saves and two sets of copies. With less room, one of four things must go: the predecessor, which leaves a gap; S, and then no spare save is ever complete; one of the two published saves, which the manual says each machine keeps; or a forced save, which it promises too.
+The last two protect saved steps, and the first only bounds a recomputation, so the first goes. Erasure codes would need less room, but they are another storage format.

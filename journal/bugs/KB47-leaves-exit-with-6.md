@@ -34,8 +34,20 @@ It still exits with 6 if the record does not fit that space either: another prog
 
 A and B have the same bytes in both, and the next job's store knows nothing of that run. After an adoption, the run's next leader would need nobody from C's side, and in the second history would move the saved step back.
 
-This proves only that no adoption is safe. d4ffc713 instead moved each vote to another disk, which keeps C a voter. That second protocol was [removed](../cluster-record.md#problem) after it had left votes on released disks and revived deleted runs, and I did not build it again.
-The disks are kept, the status names C, and `retire` ends the wait.
+So no adoption that forgets C is safe.
+
+**An attempt that keeps C failed.** If A and B were a read quorum, a leave adopted the run with C as an [unconfirmed voter](../skipped-voters.md), so that its next leader withholds the steps until C is heard or retired. The expected failure then passed. But:
+
+| Check | Result |
+|---|---|
+| On real processes, the disks of A and B are deleted, and the run returns with its own store | `saved_step` is withheld until `retire`. With those disks it is answered at once, so exit code 0 released something that the receivers lack |
+| C returns with a record of step 9 that it does not know to be published, as in the second history; run on the rules alone | The adoption of step 5 has the higher order, and outranks it |
+| The same, if C's entry is preferred | The adoption waits for the released A and B, or for `retire --accept-unknown-saves`. C has the same bytes if that record was never published, which one crash of a leader causes |
+
+The first could be exempted by the store's record. The other two need the entry to speak for each released voter, with its promise and last record, under a second order beside the listing record's.
+That is a transfer of single votes, as in d4ffc713, which was [removed](../cluster-record.md#problem) after it had left votes on released disks and revived deleted runs. I undid the attempt. It is no proof that a correct transfer is impossible.
+
+The disks are kept, the status names C, and `retire` ends the wait. The run's return with an empty store needs that `retire` in any design.
 
 ## An idle job would shrink to two machines: fixed for a finished job
 
