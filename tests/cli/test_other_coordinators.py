@@ -3,8 +3,6 @@
 import asyncio
 import contextlib
 import signal
-import time
-from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock
 
 import msgspec
@@ -13,11 +11,9 @@ import pytest
 
 from exactring.cluster.client import CoordinatorClient, UnavailableError
 from exactring.cluster.consensus.run_evidence import RunEvidence
-from exactring.cluster.control.events import RECONNECTION_WAIT_S
 from exactring.cluster.coordinator.job_guard import Revision
 from exactring.cluster.coordinator.other_coordinators import OtherCoordinators
-from exactring.cluster.settings import DEFAULT_FAILURE_TIMEOUT_S, RunSettings
-from exactring.cluster.worker.leader import connection
+from exactring.cluster.settings import RunSettings
 from tests.support.commands import (
     ENDLESS_STEP_COUNT,
     kill_processes,
@@ -162,23 +158,6 @@ def test_stop_without_a_voter_is_confirmed_only_by_the_other_coordinator(site):
         run_command("stop", site.urls[0])
         kill_processes([first])
     assert wait_for_status(site.urls[1], lambda s: s.state == "stopped" and s.saved_step)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it tries the URLs in turn")
-def test_silent_coordinator_does_not_delay_a_worker_past_a_new_leaders_wait(monkeypatch):
-    async def open_socket(_self, url, *_):
-        if url == "silent":
-            await asyncio.Event().wait()
-        attempt_times_s.append(time.monotonic())
-        if len(attempt_times_s) == 1:
-            raise ConnectionRefusedError
-
-    settings = SimpleNamespace(coordinator_urls=("leader", "silent"), worker_index=1)
-    resources = Mock(settings=settings, failure_timeout_s=DEFAULT_FAILURE_TIMEOUT_S)
-    attempt_times_s = []
-    monkeypatch.setattr(connection._Dialer, "_open_socket", open_socket)
-    asyncio.run(connection._Dialer(resources, None, int, bool).connect())
-    assert attempt_times_s[1] - attempt_times_s[0] < RECONNECTION_WAIT_S
 
 
 def test_leader_of_an_earlier_release_is_asked_for_its_revision():

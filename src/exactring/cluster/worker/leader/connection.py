@@ -6,13 +6,14 @@ therefore leaves an open connection only once it has a better one (journal/voter
 
 import asyncio
 import contextlib
+import itertools
 import logging
 import os
 import random
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from http import HTTPStatus
-from typing import NoReturn
+from typing import Any, NoReturn
 
 import aiohttp
 from aiohttp import ClientWebSocketResponse as Socket
@@ -28,7 +29,7 @@ from exactring.cluster.worker.resources import Resources, Send
 from exactring.system.decoding import DECODE_ERRORS
 
 # Durations, as multiples of the failure timeout.
-RETRY_INTERVAL = 0.03  # doubles after each round of attempts, up to the limit of _draw_delay_s
+RETRY_INTERVAL = 0.03  # doubles after each attempt at a URL, up to the limit of _draw_delay_s
 UNKNOWN_SIZE_RETRY_INTERVAL = 0.2
 CONNECT_TIMEOUT_FACTOR = 0.4  # may double after each timeout, up to MAX_CONNECT_TIMEOUT_FACTOR
 MAX_CONNECT_TIMEOUT_FACTOR = 4
@@ -43,11 +44,14 @@ QUEUE_TIME_S = 0.01
 # The same for the oldest attempt at each URL, which stays open beside the later ones. It keeps its
 # position in the queue of a starved coordinator, and delays no attempt after a partition.
 MAX_QUEUE_TIME_S = 0.5
+# How long the earlier URLs together delay the first attempt at a later one. Coordinators with
+# separate stores all accept, and the order keeps the workers together.
+MAX_PRECEDENCE_S = 0.8
 
 _logger = logging.getLogger(__name__)
 
 Receive = Callable[[protocol.CoordinatorMessage], None]
-_Attempts = dict[asyncio.Task[Socket], str]  # with their URLs
+_Attempts = set[asyncio.Task[Socket]]
 
 
 async def maintain_connection(
@@ -82,8 +86,40 @@ def _update_routed_host(resources: Resources, socket: Socket) -> None:
         )
 
 
+async def _wait_for_first(
+    futures: Iterable[asyncio.Future[Any]], timeout_s: float | None = None
+) -> None:
+    await asyncio.wait(futures, timeout=timeout_s, return_when=asyncio.FIRST_COMPLETED)
+
+
+async def _discard_attempts(attempts: Iterable[asyncio.Task[Socket]]) -> None:
+    for attempt in [item for item in attempts if not item.cancel()]:
+        if attempt.exception() is None:
+            await attempt.result().close()
+
+
+class _Search:
+    """The state that the URLs share during one call of _Dialer.connect."""
+
+    def __init__(self, urls: tuple[str, ...], started_at_s: float) -> None:
+        self.urls, self.started_at_s = urls, started_at_s
+        self.attempts: dict[str, _Attempts] = {url: set() for url in urls}
+        self.first_failures: dict[str, asyncio.Future[None]] = {}
+        self._is_follower: dict[str, bool] = {}  # by the URLs that failed since the last report
+
+    def record_failure(self, url: str, is_follower: bool) -> LeaderMissed | None:
+        """Return a report once every URL has failed since the last one."""
+        if not self.first_failures[url].done():
+            self.first_failures[url].set_result(None)
+        self._is_follower[url] = is_follower
+        if len(self._is_follower) < len(self.attempts):
+            return None
+        results, self._is_follower = self._is_follower, {}
+        return LeaderMissed(has_follower=any(results.values()))
+
+
 class _Dialer:
-    """Tries the coordinators in turn, with a random and growing delay between the rounds."""
+    """Tries each URL on its own schedule, so that a silent one delays no attempt at another."""
 
     def __init__(
         self,
@@ -101,53 +137,61 @@ class _Dialer:
 
     async def connect(self, is_delayed: bool = False) -> tuple[str, Socket]:
         """Return a leader's URL and socket. is_delayed waits before the first attempt too."""
-        attempts: _Attempts = {}
+        urls, index = self._resources.settings.coordinator_urls, self._next_index
+        search = _Search(urls[index:] + urls[:index], time.monotonic())
+        tasks: list[asyncio.Task[Socket]] = []
         try:
-            return await self._repeat_attempts(attempts, is_delayed)
+            if is_delayed:
+                await asyncio.sleep(self._draw_delay_s(0))
+            for url in search.urls:
+                search.first_failures[url] = failure = asyncio.get_running_loop().create_future()
+                tasks.append(asyncio.create_task(self._repeat_attempts(url, search)))
+                if len(tasks) < len(urls):
+                    timeout_s = MAX_PRECEDENCE_S / (len(urls) - 1)
+                    await _wait_for_first([*tasks, failure], timeout_s)
+                if any(task.done() for task in tasks):
+                    break
+            await _wait_for_first(tasks)
+            offset = [task.done() for task in tasks].index(True)
+            self._next_index = (index + offset + 1) % len(urls)
+            return search.urls[offset], tasks.pop(offset).result()
         finally:
-            for attempt in [item for item in attempts if not item.cancel()]:
-                if attempt.exception() is None:
-                    await attempt.result().close()
+            await _discard_attempts([*tasks, *itertools.chain(*search.attempts.values())])
 
-    async def _repeat_attempts(self, attempts: _Attempts, is_delayed: bool) -> tuple[str, Socket]:
-        urls, round_count = self._resources.settings.coordinator_urls, 0
-        timeouts = dict.fromkeys(urls, CONNECT_TIMEOUT_FACTOR)
-        waiting_at_s = time.monotonic() + WAITING_TIMEOUT_FACTOR * self._resources.failure_timeout_s
+    async def _repeat_attempts(self, url: str, search: _Search) -> Socket:
+        timeout, failure_count = CONNECT_TIMEOUT_FACTOR, 0
         while True:
-            if is_delayed or round_count:
-                await asyncio.sleep(self._draw_delay_s(round_count))
-            is_waiting = round_count > 0 and time.monotonic() >= waiting_at_s
-            has_follower = False
-            for _ in urls:
-                url, self._next_index = urls[self._next_index], (self._next_index + 1) % len(urls)
-                try:
-                    return await self._add_attempt(attempts, url, timeouts[url], is_waiting)
-                except (aiohttp.ClientError, OSError) as error:
-                    if getattr(error, "status", None) == HTTPStatus.CONFLICT:
-                        os._exit(ProcessExit.NEEDS_AGENT)
-                    has_follower |= isinstance(error, aiohttp.WSServerHandshakeError)
-                    # A longer wait for a paused coordinator would delay the failover of a ring.
-                    may_wait_longer = len(urls) == 1 or not self._get_ring_size()
-                    if isinstance(error, TimeoutError) and may_wait_longer:
-                        timeouts[url] = min(2 * timeouts[url], MAX_CONNECT_TIMEOUT_FACTOR)
-                    self._log_problem(url, error)
-            self._resources.report_contact(LeaderMissed(has_follower))
-            round_count += 1
+            waiting_s = WAITING_TIMEOUT_FACTOR * self._resources.failure_timeout_s
+            is_waiting = failure_count > 0 and time.monotonic() >= search.started_at_s + waiting_s
+            try:
+                return await self._add_attempt(search.attempts[url], url, timeout, is_waiting)
+            except (aiohttp.ClientError, OSError) as error:
+                if getattr(error, "status", None) == HTTPStatus.CONFLICT:
+                    os._exit(ProcessExit.NEEDS_AGENT)
+                # After a partition, a longer attempt would delay the failover of a ring.
+                may_wait_longer = len(search.urls) == 1 or not self._get_ring_size()
+                if isinstance(error, TimeoutError) and may_wait_longer:
+                    timeout = min(2 * timeout, MAX_CONNECT_TIMEOUT_FACTOR)
+                self._log_problem(url, error)
+                is_follower = isinstance(error, aiohttp.WSServerHandshakeError)
+                if missed := search.record_failure(url, is_follower):
+                    self._resources.report_contact(missed)
+            failure_count += 1
+            await asyncio.sleep(self._draw_delay_s(failure_count))
 
     async def _add_attempt(
         self, attempts: _Attempts, url: str, timeout: float, is_waiting: bool
-    ) -> tuple[str, Socket]:
+    ) -> Socket:
         """Return the first socket that any of attempts opens, or raise the new one's error."""
-        queue_time_s = QUEUE_TIME_S if url in attempts.values() else MAX_QUEUE_TIME_S
+        queue_time_s = QUEUE_TIME_S if attempts else MAX_QUEUE_TIME_S
         newest = asyncio.create_task(self._open_socket(url, timeout, is_waiting, queue_time_s))
-        attempts[newest] = url
+        attempts.add(newest)
         async with asyncio.timeout(self._compute_timeout_s(timeout, QUEUE_TIME_S)):
             while True:
                 done, _ = await asyncio.wait(attempts, return_when=asyncio.FIRST_COMPLETED)
-                attempt = done.pop()
-                attempt_url = attempts.pop(attempt)
+                attempts.remove(attempt := done.pop())
                 if attempt is newest or attempt.exception() is None:
-                    return attempt_url, attempt.result()
+                    return attempt.result()
 
     async def find_successor(self, leader_url: str) -> tuple[str, Socket] | None:
         """If the steps wait, tell each follower so, and return one that has taken over."""
@@ -159,13 +203,13 @@ class _Dialer:
                     return url, await self._open_socket(url, CONNECT_TIMEOUT_FACTOR, False)
         return None
 
-    def _draw_delay_s(self, round_count: int) -> float:
+    def _draw_delay_s(self, failure_count: int) -> float:
         """Spread the workers' attempts over the time that their handshakes take a coordinator."""
         # A new leader waits only RECONNECTION_WAIT_S for the machines that may know later steps.
         timeout_s = min(self._resources.failure_timeout_s, DEFAULT_FAILURE_TIMEOUT_S)
         first_s, spread_s = RETRY_INTERVAL * timeout_s, HANDSHAKE_COST_S * self._get_ring_size()
         limit_s = first_s + 2 * spread_s if spread_s else UNKNOWN_SIZE_RETRY_INTERVAL * timeout_s
-        return random.uniform(0, min(limit_s, (first_s + spread_s) * 2 ** min(round_count, 10)))
+        return random.uniform(0, min(limit_s, (first_s + spread_s) * 2 ** min(failure_count, 10)))
 
     def _compute_timeout_s(self, timeout: float, queue_time_s: float) -> float:
         """timeout is in failure timeouts, and queue_time_s is added for each worker."""
@@ -222,7 +266,7 @@ class _Connection:
             silence_s = self._loop.time() - heard_at_s
             if (wait_s := min(INTERVALS_PER_LEADER_TIMEOUT * interval_s - silence_s, 1.0)) > 0:
                 early_wait_s = STALLED_SILENCE_LIMIT * self._resources.leader_interval_s - silence_s
-                if early_wait_s <= 0 and (found := await dialer.find_successor(url)):
+                if early_wait_s <= 0 and (found := await self._find_successor(url, dialer)):
                     return found
                 wait_s = min(wait_s, max(early_wait_s, _STALL_POLL_INTERVAL_S))
                 await asyncio.wait([self._reader], timeout=wait_s)
@@ -239,6 +283,15 @@ class _Connection:
             await self._close_socket(socket)
         self._reader.result()
         return None
+
+    async def _find_successor(self, url: str, dialer: _Dialer) -> tuple[str, Socket] | None:
+        """Give up when the connection closes, because url may then have a new leader."""
+        search = asyncio.create_task(dialer.find_successor(url))
+        try:
+            await _wait_for_first([search, self._reader])
+            return search.result() if search.done() else None
+        finally:
+            search.cancel()
 
     async def close(self) -> None:
         self._is_open = False
