@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import os
 import signal
 from unittest.mock import AsyncMock, Mock
 
@@ -32,6 +33,7 @@ from tests.support.waiting import wait_until
 
 pytestmark = pytest.mark.slow
 TIMEOUT_S = 120
+EXCLUSION = "\n[[exclusions]]\nstart = 0\nstop = 9\nfrom_step = 10\n"
 
 
 class Site:
@@ -42,9 +44,9 @@ class Site:
         self.urls = [f"http://127.0.0.1:{port}" for port in self._ports]
         self.job = write_job_file(directory / "job.toml", ENDLESS_STEP_COUNT)
 
-    def start_coordinator(self, index, *options):
+    def start_coordinator(self, index, *options, name=None):
         options = "--listen", f"127.0.0.1:{self._ports[index]}", "--failure-timeout", 2, *options
-        directory = self._directory / f"coordinator-{index}"
+        directory = self._directory / f"coordinator-{name or index}"
         process, _ = start_coordinator(self._stack, self.job, directory, *options)
         wait_for_status(self.urls[index], lambda _: True)
         return process
@@ -106,6 +108,39 @@ def test_leader_after_a_takeover_exits_when_the_output_gets_a_bundle(tmp_path, s
     run_command("train", site.job, "--run-dir", tmp_path / "other")
     run_command("export", tmp_path / "other", "--output", bundle)
     assert coordinator.wait(TIMEOUT_S) == 1
+
+
+def test_leader_without_proof_exports_no_revision_that_another_has_replaced(tmp_path, site):
+    options = "--output", tmp_path / "bundle", "--retire-after", 2
+    site.job = first_job = write_job_file(tmp_path / "job.toml", 40)
+    edited_job = tmp_path / "edited.toml"
+    edited_job.write_text(first_job.read_text() + EXCLUSION)
+    machines = site.start_machines("ab", 0)
+    for job, step, name in (first_job, 5, "first"), (edited_job, 20, "second"):
+        site.job = job
+        coordinator = site.start_coordinator(0, *options, "--until-step", step, name=name)
+        wait_for_status(site.urls[0], lambda status, step=step: status.saved_step == step)
+        kill_processes([coordinator])
+    kill_processes(machines)
+    site.job = first_job
+    site.start_coordinator(0, *options, name="first")
+    site.start_machines("cd", 0)
+    status = wait_for_status(site.urls[0], lambda s: s.saved_step or "revision" in (s.reason or ""))
+    assert status.saved_step is None and not (tmp_path / "bundle").exists()
+
+
+def test_voter_records_beside_the_output_end_with_the_job(tmp_path, site):
+    options = "--output", tmp_path / "outputs" / "bundle", "--retire-after", 2
+    site.job = write_job_file(tmp_path / "job.toml", 12)
+    site.start_machines("ab", 0)
+    for step in 2, 5:
+        coordinator = site.start_coordinator(0, *options, "--until-step", step, name=step)
+        wait_for_status(site.urls[0], lambda status, step=step: status.saved_step == step)
+        kill_processes([coordinator])
+    assert os.listdir(tmp_path / "outputs") == [".bundle.coordination"]
+    coordinator = site.start_coordinator(0, *options, "--exit-when-done", name=5)
+    assert coordinator.wait(TIMEOUT_S) == 0
+    assert os.listdir(tmp_path / "outputs") == ["bundle"]
 
 
 def test_resume_does_not_replace_a_run_that_another_coordinator_leads(tmp_path, site):

@@ -25,14 +25,16 @@ class Store:
 
 
 class Backup:
-    """What a leader reads of --backup besides chunks."""
+    """What a leader reads of --backup besides chunks, or the voter records beside --output."""
 
-    def __init__(self):
+    def __init__(self, is_output=False):
         self.records, self.history, self.is_down = [], None, False
+        self.is_output = is_output
 
     def store_history(self, history):
-        self.records.append(history.record)
-        self.history = history
+        if not self.is_output:
+            self.records.append(history.record)
+            self.history = history
 
 
 class Coordinator(Process):
@@ -49,7 +51,11 @@ class Coordinator(Process):
         if world.earlier_runs:
             self._run = world.clock.random.choice([world.run, *world.earlier_runs])
             self._may_be_outdated = world.clock.random.random() < 0.7
-        self._evidence = RunEvidence(has_backup=world.backup is not None)
+        is_output = world.backup is not None and world.backup.is_output
+        self._evidence = RunEvidence(
+            has_backup=world.backup is not None and not is_output, has_output_records=is_output
+        )
+        self._output_path = "output" if is_output else None
         retire_after_s = self._run.options.retire_after_s
         self._retirement_timer = RetirementTimer(retire_after_s) if retire_after_s else None
         self.blobs = collect_memory_blobs(self._run)
@@ -281,6 +287,7 @@ class Coordinator(Process):
                 coordination=Coordination(
                     backup_path="backup" if self._evidence.has_backup else None,
                     store_url=None if self._world.is_exclusive else "store",
+                    output_path=self._output_path,
                     has_retire_after=self._retirement_timer is not None,
                 ),
                 process_started_at_unix_s=self._started_at_s,

@@ -248,7 +248,16 @@ def test_lost_store_and_one_lost_disk_of_two_show_no_older_step(is_empty):
 @pytest.mark.xfail(strict=True, reason="no reachable process knows of the later steps")
 @pytest.mark.parametrize("case", ["two_voters", "three_voters", "retirement", "empty_machines"])
 def test_step_does_not_move_back_without_any_evidence(case):
-    world = create_small_world(2 if case == "two_voters" else 3)
+    check_hidden_steps(case)
+
+
+@pytest.mark.parametrize("case", ["two_voters", "three_voters", "retirement"])
+def test_output_reveals_the_steps_that_no_reachable_process_knows(case):
+    check_hidden_steps(case, has_output=True)
+
+
+def check_hidden_steps(case, **fields):
+    world = create_small_world(2 if case == "two_voters" else 3, **fields)
     if case == "retirement":
         run_until_step(world, 20)
         names, store = sorted(world.workers)[1:], copy_store(world)
@@ -267,9 +276,9 @@ def test_step_does_not_move_back_without_any_evidence(case):
     check_leader_waits(world, [world.add_machine() for _ in names] if is_empty else names)
 
 
-def retire_all_voters():
+def retire_all_voters(**fields):
     """Return a world that has gone on to step 60, the retired names, and the earlier store."""
-    world = create_small_world(8)
+    world = create_small_world(8, **fields)
     run_until_step(world, 20)
     store = copy_store(world)
     replace_voters(world, retired_names := list_voters(world))
@@ -287,9 +296,14 @@ def replace_voters(world, names, restarts_coordinator=False):
     retire_machines(world, names)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no disk knows of the retirement")
-def test_step_does_not_move_back_when_all_retired_voters_return_to_an_empty_store():
-    world, retired_names, _ = retire_all_voters()
+def list_output_cases(reason):
+    xfail = pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
+    return [True, pytest.param(False, marks=xfail)]
+
+
+@pytest.mark.parametrize("has_output", list_output_cases("no disk knows of the retirement"))
+def test_step_does_not_move_back_when_all_retired_voters_return_to_an_empty_store(has_output):
+    world, retired_names, _ = retire_all_voters(has_output=has_output)
     expected_step = read_saved_step(world)
     kill_machines(world, world.workers)
     restart_coordinator(world, is_store_lost=True)
@@ -298,10 +312,12 @@ def test_step_does_not_move_back_when_all_retired_voters_return_to_an_empty_stor
     assert (step := read_saved_step(world)) is None or step >= expected_step
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="`retire` trusts the operator")
+@pytest.mark.parametrize("has_output", list_output_cases("`retire` trusts the operator"))
 @pytest.mark.parametrize("is_store_lost", [False, True], ids=["earlier_store", "empty_store"])
-def test_step_does_not_move_back_when_an_operator_retires_the_last_witnesses(is_store_lost):
-    world = create_small_world(3)
+def test_step_does_not_move_back_when_an_operator_retires_the_last_witnesses(
+    is_store_lost, has_output
+):
+    world = create_small_world(3, has_output=has_output)
     run_until_step(world, 20)
     names, store = list_voters(world), copy_store(world)
     if is_store_lost:

@@ -36,6 +36,11 @@ from tests.support.simulation.skipped_voters import (
 WITHOUT_WITNESS = pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="only the skipped voters know of the other leader"
 )
+WITNESSES = [
+    pytest.param({"has_backup": True}, id="backup"),
+    pytest.param({"has_output": True}, id="output"),
+    pytest.param({}, id="none", marks=WITHOUT_WITNESS),
+]
 
 
 def list_coordinators(world):
@@ -102,16 +107,16 @@ def test_leader_without_a_witness_does_not_finish_beside_a_listed_coordinator():
     wait_for_read(world, LONG_STEP_COUNT)
 
 
-@pytest.mark.parametrize("has_backup", [True, pytest.param(False, marks=WITHOUT_WITNESS)])
-def test_step_does_not_move_back_after_a_leader_without_proof_has_finished(has_backup):
-    world, names = create_trained_world(retire_after_s=RETIRE_AFTER_S, has_backup=has_backup)
+@pytest.mark.parametrize("witness", WITNESSES)
+def test_step_does_not_move_back_after_a_leader_without_proof_has_finished(witness):
+    world, names = create_trained_world(retire_after_s=RETIRE_AFTER_S, **witness)
     first_store = run_under_another_store(world, 100)
     second_store, run_id = copy_store(world), world.published.record.run_id
     replace_machines(world, names, keeps_names=False)
     restore_store(world, first_store)
     finish_job(world, run_id)
     kill_machines(world, world.workers)
-    if has_backup:
+    if witness:
         world.backup.is_down = True
     restore_store(world, second_store)
     world.published = None
@@ -119,12 +124,12 @@ def test_step_does_not_move_back_after_a_leader_without_proof_has_finished(has_b
     run_for(world, 5)
 
 
-@pytest.mark.parametrize("has_backup", [True, pytest.param(False, marks=WITHOUT_WITNESS)])
-def test_leader_without_proof_publishes_no_revision_that_another_has_replaced(has_backup):
-    world, names = create_trained_world(retire_after_s=RETIRE_AFTER_S, has_backup=has_backup)
+@pytest.mark.parametrize("witness", WITNESSES)
+def test_leader_without_proof_publishes_no_revision_that_another_has_replaced(witness):
+    world, names = create_trained_world(retire_after_s=RETIRE_AFTER_S, **witness)
     store, run, ledger = run_under_another_store(world, 40), world.run, world.ledger
     edit_job(world, 200)
-    if has_backup:
+    if witness:
         world.backup.is_down = True
         world.clock.call_later(3, setattr, world.backup, "is_down", False)
     restart_coordinator(world)
@@ -203,7 +208,11 @@ def test_voters_that_have_only_promised_another_leader_are_no_proof(is_withheld_
 
 def lead_without_witness(witness, retire_after_s):
     """Return a function that brings back the first coordinator, with its witness."""
-    fields = {"has_backup": True} if witness == "former-backup" else {"is_exclusive": False}
+    fields = {
+        "former-backup": {"has_backup": True},
+        "former-store": {"is_exclusive": False},
+        "former-output": {"has_output": True},
+    }[witness]
     world, names = create_trained_world(retire_after_s=retire_after_s, **fields)
     for host in list(world.coordinators)[1:]:
         world.coordinators[host].kill()
@@ -220,11 +229,11 @@ def lead_without_witness(witness, retire_after_s):
     return world, names, restart_first_coordinator
 
 
-@pytest.mark.parametrize("witness", ["former-backup", "former-store"])
+@pytest.mark.parametrize("witness", ["former-backup", "former-store", "former-output"])
 @pytest.mark.parametrize("retire_after_s", [RETIRE_AFTER_S, None])
 def test_step_does_not_move_back_after_a_term_without_the_witness(witness, retire_after_s):
     world, names, restart_first_coordinator = lead_without_witness(witness, retire_after_s)
-    assert (read_saved_step(world) is None) == bool(retire_after_s)
+    assert read_saved_step(world) is None
     replace_machines(world, names, keeps_names=not retire_after_s)
     restart_first_coordinator()
     finish_job(world, world.published.record.run_id)
@@ -242,6 +251,56 @@ def test_leader_without_the_witness_shows_steps_after_a_restart_or_retire(witnes
         coordinator = world.coordinators["coordinator-0"]
         assert not coordinator.retire_machines([witness])
         assert coordinator.retire_machines([witness], accepts_unknown_saves=True)
+    wait_for_read(world, LONG_STEP_COUNT)
+
+
+@pytest.mark.parametrize("witness", ["former-backup", "former-store", "former-output"])
+def test_leader_without_the_witness_shows_no_step_after_the_earlier_store_has_finished(witness):
+    world, names, restart_first_coordinator = lead_without_witness(witness, None)
+    store, run_id = copy_store(world), world.published.record.run_id
+    disks = {name: world.disks[name].take_snapshot() for name in names}
+    replace_machines(world, names, keeps_names=True)
+    restart_first_coordinator()
+    finish_job(world, run_id)
+    kill_machines(world, world.workers)
+    world.disks.update(disks)
+    world.backup, world.is_exclusive, world.published = None, True, None
+    restore_store(world, store)
+    start_machines(world, names)
+    run_for(world, 5)
+    assert read_saved_step(world) is None
+
+
+@pytest.mark.parametrize("witness", ["former-backup", "former-store", "former-output"])
+def test_leader_without_the_witness_finishes_a_run_without_retire_after(witness):
+    world, _, _ = lead_without_witness(witness, None)
+    assert get_status(world).missing_machines == (witness,)
+    finish_job(world, world.published.record.run_id)
+
+
+def test_retire_needs_no_option_for_a_witness_that_was_never_a_proof():
+    world, _, _ = lead_without_witness("former-store", None)
+    assert world.coordinators["coordinator-0"].retire_machines(["former-store"])
+    run_for(world, 3)
+    assert 0 < read_saved_step(world) < LONG_STEP_COUNT
+
+
+def test_output_gets_no_record_of_a_run_without_losses():
+    world, _ = create_trained_world(has_output=True)
+    world.add_machine()
+    finish_job(world, world.published.record.run_id)
+    assert not world.backup.records
+
+
+@pytest.mark.parametrize("is_store_lost", [False, True])
+def test_unattended_job_with_an_output_finishes_after_the_loss_of_all_machines(is_store_lost):
+    world, names = create_trained_world(retire_after_s=RETIRE_AFTER_S, has_output=True)
+    run_under_another_store(world, 100)
+    assert world.backup.records
+    replace_machines(world, names, keeps_names=False)
+    if is_store_lost:  # nothing has the run any more, so another one begins
+        world.published, world._highest_read_step = None, 0
+        restart_coordinator(world, is_store_lost=True)
     wait_for_read(world, LONG_STEP_COUNT)
 
 

@@ -51,6 +51,7 @@ class Scenario(NamedTuple):
     archive_interval: int = ARCHIVE_INTERVAL
     retire_after_s: float | None = None
     has_backup: bool = False  # a witness; it has no chunks
+    has_output: bool = False  # the witness of a run without a backup
 
 
 @functools.cache
@@ -75,7 +76,8 @@ class World:
             self.is_exclusive, self.separate_stores = True, {"coordinator-1": Store()}
         self.earlier_runs, self.has_outdated_followers = [], False
         self.lineages = {}  # by the hash of the job file's excluded values
-        self.backup = Backup() if scenario.has_backup else None
+        has_witness = scenario.has_backup or scenario.has_output
+        self.backup = Backup(is_output=not scenario.has_backup) if has_witness else None
         self.last_stop_at_s = -math.inf  # when a leader last received a stop
         self.stop_generations = set()  # the numbers of those that were started during a stop
         self.meter = None  # a LeaderMeter

@@ -27,6 +27,7 @@ from exactring.cluster.coordinator.backup_check import (
 )
 from exactring.cluster.coordinator.backups import get_backup_path
 from exactring.cluster.coordinator.bundle_export import read_bundle_versions
+from exactring.cluster.coordinator.output_records import OutputRecords, has_sibling
 from exactring.cluster.logs import configure_logging
 from exactring.cluster.processes import exit_with_parent
 from exactring.cluster.settings import (
@@ -90,6 +91,7 @@ def check_output(
     check_content = partial(_check_final_bundle, bundle, settings, output, validates)
     final = call_with_probes([directory], check_content)
     result_lines = call_with_probes([directory], partial(_describe_backup, bundle)).result_lines
+    _delete_output_records(directory)
     return dataclasses.replace(output, is_written=True, result_lines=tuple(result_lines)), final
 
 
@@ -116,6 +118,7 @@ def confirm_outputs(settings: CoordinatorSettings, status: Status) -> FinalBundl
         MismatchError,
     ) as error:  # the next start classifies it
         raise ExactringError(f"{problem}: {error}") from error
+    _delete_output_records(directory)
     has_backup = status.state == "finished" and status.backup_step == run.job.steps
     if not has_backup and (backup_problem := complete_backup(run, bundle)):
         raise IncompleteCopyError(
@@ -123,6 +126,12 @@ def confirm_outputs(settings: CoordinatorSettings, status: Status) -> FinalBundl
             f"{backup_problem}. Repeat the command"
         )
     return FinalBundle(bundle, call_on_output(bundle.read_full_status))
+
+
+def _delete_output_records(directory: Path) -> None:
+    if has_sibling(directory):
+        with suppress(ExactringError, OSError):
+            call_with_probes([directory], OutputRecords(directory).delete_records)
 
 
 def complete_backup(run: RunSettings, bundle: Bundle) -> str | None:

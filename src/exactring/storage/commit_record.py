@@ -66,6 +66,7 @@ class Coordination(Struct, frozen=True, kw_only=True, omit_defaults=True):
 
     backup_path: str | None = None  # --backup
     store_url: str | None = None  # --store
+    output_path: str | None = None  # --output, if there is no --backup
     has_retire_after: bool = False  # this leader or an earlier one has --retire-after
     has_earlier_store: bool = False  # a leader has taken over without the last publication
     urls: tuple[str, ...] = ()  # the --coordinator URLs of the workers that have several
@@ -74,8 +75,9 @@ class Coordination(Struct, frozen=True, kw_only=True, omit_defaults=True):
 
     @property
     def checks_backup(self) -> bool:
-        """An earlier store may finish the job without these voters, and says so in the backup."""
-        return bool(self.backup_path) and self.has_retire_after and self.has_earlier_store
+        """An earlier store may finish the job without these voters, and writes a voter record."""
+        has_voter_records = bool(self.backup_path or self.output_path)
+        return has_voter_records and self.has_retire_after and self.has_earlier_store
 
 
 class Failure(Struct, frozen=True):

@@ -49,7 +49,7 @@ class Evidence:
     recorded_epoch: int = 0  # the highest in the store
     reported_publications: Sequence[CommitRecord] = ()  # also by machines that have disconnected
     reported_proposals: Sequence[CommitRecord] = ()  # likewise
-    backup_records: Sequence[CommitRecord] = ()  # of any run of this job
+    backup_records: Sequence[CommitRecord] = ()  # of any run of this job; or those of --output
     has_unread_witness: bool = False  # --backup or --output has not answered in this term
     listed_run: RetainedRun | None = None  # the newest entry for this run in another run's record
     deletions: Sequence[tuple[str, DeletedRun]] = ()  # with the run ids
@@ -202,7 +202,7 @@ def _check_voters(decision: Decision, newest: CommitRecord, evidence: Evidence) 
                 is_store_shared=evidence.coordination.store_url is not None,
                 replaced_names={report.machine.name for report in evidence.reports},
                 promised_disk_ids=evidence.promised_disk_ids,
-                has_backup_record=bool(backup_records),
+                has_backup_record=bool(backup_records and evidence.coordination.backup_path),
                 is_skip_announced=other_stores.is_skip_announced(last, witnesses),
             )
         missing = other_stores.find_missing_witnesses(

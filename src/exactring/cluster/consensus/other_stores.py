@@ -14,20 +14,29 @@ from exactring.storage.commit_record import (
 )
 
 # The status lists a missing witness like a machine, so that `retire` can declare it gone.
-BACKUP_NAME, STORE_NAME = "former-backup", "former-store"
+BACKUP_NAME, STORE_NAME, OUTPUT_NAME = "former-backup", "former-store", "former-output"
 _WITNESS_PREFIX = "witness:"
 
 
 def list_witnesses(coordination: Coordination) -> list[MachineId]:
     """The first is the one that a leader with these settings asks before it skips voters."""
-    locations = (BACKUP_NAME, coordination.backup_path), (STORE_NAME, coordination.store_url)
+    locations = (
+        (BACKUP_NAME, coordination.backup_path),
+        (STORE_NAME, coordination.store_url),
+        (OUTPUT_NAME, coordination.output_path),
+    )
     return [MachineId(name, _WITNESS_PREFIX + location) for name, location in locations if location]
 
 
 def list_own_witnesses(own: Coordination, backup_records: Iterable[CommitRecord]) -> set[MachineId]:
-    """backup_records, which are of the run, show other paths of the same backup."""
-    backups = (w for r in backup_records for w in list_witnesses(r.coordination))
-    return {*list_witnesses(own), *(witness for witness in backups if witness.name == BACKUP_NAME)}
+    """backup_records, which are of the run, show other paths of the same backup or output."""
+    paths = (w for r in backup_records for w in list_witnesses(r.coordination))
+    return {*list_witnesses(own), *(witness for witness in paths if witness.name != STORE_NAME)}
+
+
+def _list_proving_witnesses(coordination: Coordination) -> list[MachineId]:
+    """The directory beside --output may be unwritable or local, so it proves no absence."""
+    return [witness for witness in list_witnesses(coordination) if witness.name != OUTPUT_NAME]
 
 
 def find_witness_location(member: MachineId) -> str | None:
@@ -40,7 +49,7 @@ def is_skip_announced(published: CommitRecord | None, witnesses: Collection[Mach
     """Return whether each successor of published has had to write to one of witnesses."""
     if published is None or not published.coordination.has_retire_after:
         return False
-    return any(witness in witnesses for witness in list_witnesses(published.coordination)[:1])
+    return any(item in witnesses for item in _list_proving_witnesses(published.coordination)[:1])
 
 
 def find_missing_witnesses(
@@ -52,16 +61,20 @@ def find_missing_witnesses(
     lacks_proof: bool,
 ) -> tuple[UnconfirmedVoters, ...]:
     """Return the witnesses that records oblige their next leader to use, and that it lacks."""
-    missing = set()
+    missing: dict[MachineId, bool] = {}  # whether this leader withholds the last step too
     for coordination in (record.coordination for record in records):
-        named = list_witnesses(coordination)
-        if coordination.checks_backup or (lacks_proof and coordination.backup_path):
-            named = named[:1]  # another leader may finish the job there, or look for its end
-        elif not (is_takeover and coordination.has_retire_after):
+        named = [witness for witness in list_witnesses(coordination) if witness.name != STORE_NAME]
+        if named and (coordination.checks_backup or lacks_proof):
+            is_required = True  # another leader may finish the job there, or look for its end
+        elif is_takeover:
+            proving = _list_proving_witnesses(coordination)
+            # Without proof, the earlier store shows only the last step, and so does this leader.
+            named, is_required = proving or named, bool(proving) and coordination.has_retire_after
+        else:
             continue
         if named and not any(witness in witnesses for witness in named):
-            missing.add(named[0])
-    return tuple(UnconfirmedVoters(order, (witness,), 1, True) for witness in sorted(missing))
+            missing[named[0]] = is_required or missing.get(named[0], False)
+    return tuple(UnconfirmedVoters(order, (key,), 1, missing[key]) for key in sorted(missing))
 
 
 def may_finish(
@@ -76,14 +89,19 @@ def may_finish(
     publications and backup_records are all that is known of the run.
     """
     groups, coordination = record.unconfirmed, record.coordination
-    if any(find_witness_location(member) for group in groups for member in group.members):
+    members = (member for group in groups if group.has_unknown_saves for member in group.members)
+    if any(map(find_witness_location, members)):
         return False
     known = *publications, *backup_records
     job_hashes = {item.job_hashes[-1] for item in known if not item.unconfirmed}
     job_hashes.add(coordination.confirmed_job_hash or record.job_hashes[-1])
     if record.job_hashes[-1] not in job_hashes or not job_hashes.issubset(record.job_hashes):
         return False
+    has_backup = bool(backup_records and coordination.backup_path)
+    skips_machines = any(not find_witness_location(m) for group in groups for m in group.members)
+    if skips_machines and coordination.urls and not (has_backup or is_store_shared):
+        return False
     if (last := max(backup_records, key=lambda item: item.order, default=None)) is None:
-        return is_store_shared or not coordination.urls
+        return True
     is_unchecked = last.coordination.has_earlier_store and not last.coordination.checks_backup
     return not (is_unchecked and any(group.has_unknown_saves for group in groups))

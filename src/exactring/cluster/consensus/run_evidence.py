@@ -52,8 +52,10 @@ class RunEvidence:
         has_backup: bool = False,
         resumes_backup: bool = False,
         has_output: bool = False,
+        has_output_records: bool = False,
     ) -> None:
         self.has_backup = has_backup
+        self.has_voter_records = has_backup or has_output_records  # else beside --output
         self.resumes_backup = resumes_backup  # the run's origin is that same backup
         self.resumed_run_ids: set[str] = set()  # in the origin of `train`, which has no witness
         self._has_output = has_output
@@ -81,7 +83,7 @@ class RunEvidence:
     @property
     def is_backup_unknown(self) -> bool:
         """No read of the backup that began after the last request has succeeded."""
-        return self.has_backup and self.answered_count < self.request_count
+        return self.has_voter_records and self.answered_count < self.request_count
 
     @property
     def has_unread_witness(self) -> bool:
@@ -141,7 +143,12 @@ class RunEvidence:
         return self._list_kept(self._proposals)
 
     def list_backup_records(self) -> list[CommitRecord]:
-        return self._list_kept(self._backup)
+        """--output has no checkpoint to resume, so a run that nothing else knows is left out."""
+        records = self._list_kept(self._backup)
+        if self.has_backup or not records:
+            return records
+        run_ids = {record.run_id for record in self._publications.list_records()}
+        return [record for record in records if record.run_id in run_ids]
 
     def list_external_records(self) -> list[CommitRecord]:
         """Return those of the backup and of other coordinators, which no machine need have."""

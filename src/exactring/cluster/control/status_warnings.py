@@ -32,15 +32,15 @@ def describe_unconfirmed_voters(term: TermState) -> str | None:
     if not (groups := term.unconfirmed):
         return None
     members = sorted({member for group in groups for member in group.members})
+    option = " --accept-unknown-saves" if any(item.has_unknown_saves for item in groups) else ""
     for member in members:
         if location := find_witness_location(member):
             return (
                 f"saved_step is withheld, because a coordinator with another store would not "
                 f"learn of this one. Restart this one with {location}, or declare that gone "
-                f"with `exactring retire --accept-unknown-saves RUN {member.name}`"
+                f"with `exactring retire{option} RUN {member.name}`"
             )
     names = sorted({member.name for member in members})
-    option = " --accept-unknown-saves" if any(item.has_unknown_saves for item in groups) else ""
     return (
         f"saved_step is withheld, because the disks of {format_names(names)} may know later steps "
         f"of another coordinator. Start them, or declare them gone with `exactring retire{option}`"

@@ -12,16 +12,18 @@ from typing import TypeVar
 from exactring.cluster.consensus.run_evidence import RunEvidence
 from exactring.cluster.control.events import TICK_INTERVAL_S
 from exactring.cluster.control.leader import Leader
+from exactring.cluster.coordinator import output_records
 from exactring.cluster.coordinator.backups import get_backup_path
+from exactring.cluster.coordinator.output_records import OutputRecords, has_sibling
 from exactring.cluster.settings import CoordinatorSettings
-from exactring.datasets.bundle_files import CHECKSUMS_NAME
+from exactring.cluster.store.store_url import normalize_store_url
 from exactring.errors import ExactringError, InputError, MismatchError
 from exactring.object_store.client import PreconditionError
 from exactring.storage.backups.store import BackupStore
 from exactring.storage.backups.voter_records import VoterRecords
 from exactring.storage.commit_record import CommitRecord, Coordination, History
 from exactring.system.background import start_daemon_call
-from exactring.system.files import find_file, hash_file
+from exactring.system.files import hash_file
 
 FIRST_READ_TIMEOUT_S = 2.0  # half of the lease; the term then starts, and the read goes on
 READ_TIMEOUT_S = 120.0  # a network file system can block a call indefinitely
@@ -29,6 +31,7 @@ HISTORY_TIMEOUT_S = 3600.0  # the backup's last step is checked by content
 RETRY_INTERVAL_S = 0.5
 
 Result = TypeVar("Result")
+_ReadRecords = Callable[[CommitRecord | None], list[CommitRecord]]  # after it has written that one
 
 
 class WitnessReader:
@@ -38,28 +41,34 @@ class WitnessReader:
         # `train` has all disks, so it needs no witness.
         self._backup_path = None if run.expected_machines else get_backup_path(run)
         self._output_path = output.directory if output and not output.is_written else None
+        records_path = None if self._backup_path else self._output_path
+        records_path = records_path if records_path and has_sibling(records_path) else None
+        self._output_records = OutputRecords(records_path) if records_path else None
         self._job_path = None if run.expected_ledger else settings.job_path  # no bundle or backup
         self.evidence = RunEvidence(
             has_backup=self._backup_path is not None,
             resumes_backup=run.resumed_backup is not None
             and run.resumed_backup == self._backup_path,
             has_output=self._output_path is not None,
+            has_output_records=self._output_records is not None,
         )
         self.coordination = Coordination(
             backup_path=str(self._backup_path) if self._backup_path else None,
-            store_url=settings.store_url,
+            store_url=settings.store_url and normalize_store_url(settings.store_url),
+            output_path=str(records_path) if records_path else None,
             has_retire_after=run.options.retire_after_s is not None,
         )
         self._final_read: Future[bool] | None = None
 
     async def has_final_record(self, run_id: str) -> bool | None:
         """Return None if the backup does not answer. A blocked read is not repeated beside it."""
-        assert self._backup_path is not None
+        records = VoterRecords(self._backup_path) if self._backup_path else self._output_records
+        assert records is not None
         with suppress(OSError, ExactringError):
             async with asyncio.timeout(FIRST_READ_TIMEOUT_S):
                 while self._final_read and not self._final_read.done():
                     await asyncio.sleep(TICK_INTERVAL_S / 10)
-                read = partial(VoterRecords(self._backup_path).has_final_record, run_id)
+                read = partial(records.has_final_record, run_id)
                 self._final_read = start_daemon_call(read, "witness")
                 return await asyncio.wrap_future(self._final_read)
         return None
@@ -72,14 +81,17 @@ class WitnessReader:
                 read = partial(self._read_records, path, None)
                 records = await _call_in_thread(read, FIRST_READ_TIMEOUT_S)
                 evidence.resumed_run_ids = {record.run_id for record in records}
-        while evidence.is_backup_unknown and time.monotonic() < deadline_s:
+        while evidence.has_backup and evidence.is_backup_unknown and time.monotonic() < deadline_s:
             await asyncio.sleep(TICK_INTERVAL_S / 10)
         return evidence
 
     async def serve_requests(self, get_leader: Callable[[], Leader | None]) -> None:
         calls = [self._check_output(self._output_path, get_leader)] if self._output_path else []
         if path := self._backup_path:
-            calls += self._serve_records(path, get_leader), self._serve_history(path)
+            read_records = partial(self._read_records, path)
+            calls += self._serve_records(read_records, get_leader), self._serve_history(path)
+        elif records := self._output_records:
+            calls.append(self._serve_records(partial(self._read_output, records), get_leader))
         if self._job_path:
             calls.append(self._watch_job_file(self._job_path, get_leader))
         await asyncio.gather(*calls)
@@ -110,7 +122,9 @@ class WitnessReader:
             if (evidence.is_output_unknown or is_due) and not has_bundle:
                 due_at_s = time.monotonic() + RETRY_INTERVAL_S
                 try:
-                    has_bundle = await _call_in_thread(partial(_has_bundle, directory))
+                    has_bundle = await _call_in_thread(
+                        partial(output_records.has_bundle, directory)
+                    )
                 except (OSError, ExactringError):
                     await asyncio.sleep(RETRY_INTERVAL_S)
                 else:
@@ -124,7 +138,9 @@ class WitnessReader:
         record = leader.published.record
         return record.coordination.has_earlier_store and record.step < self._run.job.steps
 
-    async def _serve_records(self, path: Path, get_leader: Callable[[], Leader | None]) -> None:
+    async def _serve_records(
+        self, read: _ReadRecords, get_leader: Callable[[], Leader | None]
+    ) -> None:
         """Also read every failure timeout while the leader lacks voters."""
         evidence, due_at_s = self.evidence, 0.0
         while True:
@@ -136,9 +152,7 @@ class WitnessReader:
                 continue
             request_count = evidence.request_count
             try:
-                records = await _call_in_thread(
-                    partial(self._read_records, path, evidence.voter_record)
-                )
+                records = await _call_in_thread(partial(read, evidence.voter_record))
             except (OSError, ExactringError) as error:
                 evidence.backup_problem = str(error) or repr(error)
                 await asyncio.sleep(RETRY_INTERVAL_S)
@@ -178,9 +192,14 @@ class WitnessReader:
         records = *(item.record for item in store.read_manifests()), *voter_records.read_records()
         return [record for record in records if record.settings_hash == self._settings_hash]
 
-
-def _has_bundle(directory: Path) -> bool:
-    return find_file(directory / CHECKSUMS_NAME) is not None
+    def _read_output(
+        self, records: OutputRecords, voter_record: CommitRecord | None
+    ) -> list[CommitRecord]:
+        if voter_record:
+            records.write_record(voter_record, voter_record.head_step == self._run.job.steps)
+        return [
+            item for item in records.read_records() if item.settings_hash == self._settings_hash
+        ]
 
 
 def _read_history(path: Path) -> History | None:

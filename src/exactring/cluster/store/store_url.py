@@ -23,6 +23,20 @@ def find_sqlite_path(url: str) -> Path | None:
     return Path(url.removeprefix(_SQLITE_PREFIX)).absolute() if is_sqlite else None
 
 
+def normalize_store_url(url: str) -> str:
+    """Return one spelling for the URLs of a store. open_backend must have accepted url."""
+    if path := find_sqlite_path(url):
+        return _SQLITE_PREFIX + os.path.realpath(path)
+    scheme, addresses, name = url.partition("://")[0], set(), ""
+    for item in url.split(","):
+        parts = split_url("//" + item.removeprefix(f"{scheme}://"))
+        endpoint = format_url(parts.hostname or "", parts.port or ETCD_PORT, uses_tls=False)
+        addresses.add(endpoint.partition("://")[2])
+        name = parts.path.strip("/") or name
+    scheme = "etcds" if _USES_TLS[scheme] else "etcd"
+    return f"{scheme}://{','.join(sorted(addresses))}/{name}".rstrip("/")
+
+
 def open_backend(url: str, default_name: str, credentials: Path | None) -> Backend:
     """Open sqlite://PATH or etcd[s]://HOST:PORT[,HOST:PORT...][/NAME].
 

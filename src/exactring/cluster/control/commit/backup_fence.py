@@ -2,6 +2,7 @@
 
 A leader that takes over without the last publication, or that does without voters, first writes its
 record to the backup, and then reads the backup. Of two such leaders, at least one sees the other.
+Without a backup, a directory beside --output has those records.
 """
 
 import math
@@ -25,6 +26,7 @@ class BackupFence:
         self._requested_order: tuple[int, int] | None = None
         self._requested_at_s = math.inf
         self._is_new_run = head is None
+        self._earlier_voters = set(head.record.members if head else ())
 
     @property
     def is_overdue(self) -> bool:
@@ -32,7 +34,7 @@ class BackupFence:
 
     def require_record(self) -> None:
         """The backup must have the next record that readers see."""
-        self._is_required, self._requested_order = self._evidence.has_backup, None
+        self._is_required, self._requested_order = self._evidence.has_voter_records, None
 
     def may_publish(self, record: CommitRecord) -> bool:
         """Call it for each record that its voters have stored, until it returns True."""
@@ -72,12 +74,18 @@ class BackupFence:
     def record_voters(self, published: CommitRecord) -> None:
         """Tell the backup of a new run, an edit and any other change of voters, without waiting.
 
-        It then reveals a store and a voter's disk that are both restored from snapshots.
+        It then reveals a store and a voter's disk that are both restored from snapshots. That
+        takes a voter that was dropped, so --output needs no record until then.
         """
         last = self._recorded
         if last and _describe_voters(last) == _describe_voters(published):
             return
-        if self._evidence.has_backup and not (published.unconfirmed or self._is_required):
+        self._earlier_voters.update(published.members)
+        has_dropped_voter = len(self._earlier_voters) > len(published.members)
+        is_unfinished = published.head_step < self._context.last_step
+        is_due = self._evidence.has_backup or (is_unfinished and bool(last or has_dropped_voter))
+        is_deferred = bool(published.unconfirmed) or self._is_required
+        if is_due and self._evidence.has_voter_records and not is_deferred:
             self._recorded = published
             self._evidence.request_backup_read(published)
 

@@ -517,9 +517,9 @@ def describe_unread_witness(context: Context) -> str:
     evidence = context.term.evidence
     if evidence.unread_urls and not (evidence.is_backup_unknown or evidence.is_output_unknown):
         return f"asking {', '.join(sorted(evidence.unread_urls))} for a run of this job"
-    if not evidence.is_backup_unknown:
-        return "waiting for --output, which may have the bundle of this job"
     cause = f": {evidence.backup_problem}" if evidence.backup_problem else ""
+    if not (evidence.has_backup and evidence.is_backup_unknown):
+        return f"waiting for --output, which may have the bundle of this job{cause}"
     return f"waiting for --backup, which records the run and its voters{cause}"
 
 
@@ -544,7 +544,7 @@ def _describe_wait(decision: Decision) -> str:
             f"Start them or, to begin a new run, {forced_retirement}"
         )
     reason = describe_missing_quorum(list(decision.missing_machines))
-    if decision.source == "backup":
+    if decision.source == "backup" and not decision.newest.coordination.output_path:
         step = decision.newest.step
         suffix = f"The backup has step {step} of their run; if they are all lost, resume from it"
         return f"{reason}. {suffix}"

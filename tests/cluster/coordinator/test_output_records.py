@@ -1,0 +1,63 @@
+"""The voter records beside --output, if the job has no permission there or the store is down."""
+
+import errno
+from unittest.mock import Mock
+
+import pytest
+
+from exactring.cluster.coordinator import output_records
+from exactring.cluster.coordinator.output_records import OutputRecords, has_sibling
+from exactring.cluster.store.store_url import normalize_store_url
+from exactring.datasets.bundle_files import CHECKSUMS_NAME
+from exactring.object_store import parse_path
+from exactring.object_store.client import AccessDeniedError, StoreUnavailableError
+from tests.support.jobs import build_job
+from tests.support.ledgers import build_ledger
+from tests.support.records import build_history
+
+RECORD = build_history(JOB := build_job(steps=2), build_ledger(JOB)).record
+
+
+def create_failing_records(directory, monkeypatch, error):
+    calls = dict.fromkeys(
+        ("write_record", "read_records", "has_final_record"), Mock(side_effect=error)
+    )
+    monkeypatch.setattr(output_records, "VoterRecords", lambda _: Mock(**calls))
+    return OutputRecords(directory)
+
+
+@pytest.mark.parametrize("error", [OSError(errno.EACCES, "denied"), AccessDeniedError("denied")])
+def test_missing_permission_beside_the_output_counts_as_no_record(tmp_path, monkeypatch, error):
+    records = create_failing_records(tmp_path / "bundle", monkeypatch, error)
+    records.write_record(RECORD, is_final=True)
+    assert records.read_records() == [] and not records.has_final_record(RECORD.run_id)
+    monkeypatch.setattr(output_records, "find_file", Mock(side_effect=error))
+    with pytest.raises(type(error)):  # --output itself is refused too
+        records.read_records()
+
+
+@pytest.mark.parametrize("error", [OSError(errno.EIO, "failed"), StoreUnavailableError("down")])
+def test_outage_is_no_absence_of_records(tmp_path, monkeypatch, error):
+    with pytest.raises(type(error)):
+        create_failing_records(tmp_path / "bundle", monkeypatch, error).read_records()
+
+
+def test_bundle_shows_the_end_after_the_records_are_deleted(tmp_path):
+    records = OutputRecords(bundle := tmp_path / "bundle")
+    records.write_record(RECORD, is_final=True)
+    assert records.has_final_record(RECORD.run_id) and not bundle.exists()
+    bundle.mkdir()
+    (bundle / CHECKSUMS_NAME).touch()
+    records.delete_records()
+    assert records.has_final_record(RECORD.run_id) and list(tmp_path.iterdir()) == [bundle]
+
+
+def test_root_of_a_bucket_has_no_sibling():
+    assert [has_sibling(parse_path(x)) for x in ("s3://bucket", "s3://bucket/a")] == [False, True]
+
+
+def test_spellings_of_a_store_name_one_witness(tmp_path, monkeypatch):
+    urls = "etcd://b:2379,A/run/", "http://a:2379,http://b/run"
+    assert set(map(normalize_store_url, urls)) == {"etcd://a:2379,b:2379/run"}
+    monkeypatch.chdir(tmp_path)
+    assert normalize_store_url("sqlite://store") == f"sqlite://{tmp_path}/store"
