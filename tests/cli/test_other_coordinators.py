@@ -33,7 +33,7 @@ from tests.support.waiting import wait_until
 
 pytestmark = pytest.mark.slow
 TIMEOUT_S = 120
-EXCLUSION = "\n[[exclusions]]\nstart = 0\nstop = 9\nfrom_step = 10\n"
+EXCLUSION = "\n[[data.exclusions]]\nstart = 0\nstop = 9\nfrom_step = 10\n"
 
 
 class Site:

@@ -218,8 +218,10 @@ def test_coordinator_without_proof_exits_after_an_edit_of_its_job_file(tmp_path,
         assert coordinator.wait(TIMEOUT_S) == 1
 
 
-def test_repeated_command_exits_after_the_machines_of_its_finished_job(tmp_path, weeks):
+@pytest.mark.parametrize("has_backup", [False, True])
+def test_repeated_command_exits_after_the_machines_of_its_finished_job(tmp_path, weeks, has_backup):
     job, options = write_job_file(tmp_path / "job.toml"), ("--failure-timeout", 2)
+    options += ("--backup", tmp_path / "backup") * has_backup
     machines = weeks.start_machines("--exit-when-done")
     weeks.run_week(job, "run", *options)
     assert [machine.wait(TIMEOUT_S) for machine in machines] == [0, 0]

@@ -22,6 +22,7 @@ from exactring.audit.bundle_check import (
     sync_bundle,
 )
 from exactring.audit.verify import Verification, check_bundle, verify_bundle
+from exactring.cluster.settings import ExportReported
 from exactring.cluster.status import Status
 from exactring.cluster.validation_log import add_logged_results
 from exactring.datasets.bundle_files import CHECKSUMS_NAME, JOB_NAME, SIGNATURE_SUFFIX, SIGNER_NAME
@@ -184,11 +185,18 @@ def _describe_bundle(
     return expected, events
 
 
+def describe_export(bundle: Bundle) -> ExportReported:
+    summary, lineage_hash = bundle.summary, bundle.checksums.get(LINEAGE_NAME, EMPTY_HASH)
+    steps = tuple(item.step for item in summary.checkpoints)
+    return ExportReported(summary.run_id, summary.job_hash, lineage_hash, steps)
+
+
 def _report_export(source: Source, bundle: Bundle, verification: Verification) -> Verification:
-    run_id, job_hash = bundle.summary.run_id, bundle.summary.job_hash
-    lineage_hash = bundle.checksums.get(LINEAGE_NAME, EMPTY_HASH)
     if isinstance(source, ClusterSource):
-        source.report_export(run_id, job_hash, lineage_hash, verification.checkpoint_steps)
+        report = describe_export(bundle)
+        source.report_export(
+            report.run_id, report.job_hash, report.lineage_hash, verification.checkpoint_steps
+        )
     return verification
 
 

@@ -18,7 +18,7 @@ from exactring.audit.bundle_check import (
     confirm_bundle,
     find_bundle_problem,
 )
-from exactring.audit.export import export_signed_bundle
+from exactring.audit.export import describe_export, export_signed_bundle
 from exactring.audit.verify import check_bundle
 from exactring.cluster.coordinator.backup_check import (
     ExpectedBackup,
@@ -92,7 +92,10 @@ def check_output(
     final = call_with_probes([directory], check_content)
     result_lines = call_with_probes([directory], partial(_describe_backup, bundle)).result_lines
     _delete_output_records(directory)
-    return dataclasses.replace(output, is_written=True, result_lines=tuple(result_lines)), final
+    output = dataclasses.replace(
+        output, result_lines=tuple(result_lines), report=describe_export(bundle)
+    )
+    return dataclasses.replace(output, is_written=True), final
 
 
 def confirm_outputs(settings: CoordinatorSettings, status: Status) -> FinalBundle:

@@ -3,6 +3,7 @@
 import logging
 import socket
 from dataclasses import replace
+from functools import partial
 from pathlib import Path
 from typing import Annotated
 
@@ -169,7 +170,7 @@ def run_coordinator(
     with shorten_imports():
         from exactring.audit.final_export import check_output, complete_backup, confirm_outputs
         from exactring.audit.run_settings import load_run_settings
-        from exactring.audit.written_bundle import resume_written_bundle
+        from exactring.audit.written_bundle import conclude_exported_job, resume_written_bundle
         from exactring.cluster.coordinator import server
         from exactring.cluster.coordinator.bundle_export import LaterBundleError
         from exactring.cluster.coordinator.finished_server import announce_finished_job
@@ -246,7 +247,7 @@ def run_coordinator(
         with reclassify_disk_faults():
             output, final = check_output(settings, output, bool(validation_inputs))
         if final and (problem := complete_backup(run, final.bundle)) is None:
-            announce_finished_job(settings, final.status, final.read_ledger, advertise)
+            conclude_exported_job(settings, output, final, advertise)
             print_final_status(final.status, as_json)
             return
         if final:
@@ -255,6 +256,11 @@ def run_coordinator(
             validation_inputs = None  # the bundle has the results, and the rows may have changed
         settings = replace(settings, output=output)
     settings = replace(settings, run=_add_validation(run, run_directory, validation_inputs))
+    if validation_inputs:
+        from exactring.scoring.validation import hash_validation_rows
+
+        hash_rows = partial(hash_validation_rows, settings.run, run_directory)
+        settings = replace(settings, hash_validation_rows=hash_rows)
     if is_replay:
         settings = plan_cluster_intervals(settings, parallel_interval_count)
     serve = run_interval_coordinator if settings.run.intervals else server.run_coordinator
@@ -262,10 +268,10 @@ def run_coordinator(
         status = serve(settings, advertised_host=advertise)
     except LaterBundleError:
         with reclassify_disk_faults():
-            _, final = check_output(settings, output, bool(validation_inputs))
+            output, final = check_output(settings, output, bool(validation_inputs))
         if final is None or complete_backup(run, final.bundle):
             raise
-        announce_finished_job(settings, final.status, final.read_ledger, advertise)
+        conclude_exported_job(replace(settings, run=run), output, final, advertise)
         print_final_status(final.status, as_json)
         return
     if final and status.state == "finished":

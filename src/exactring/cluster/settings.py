@@ -172,13 +172,25 @@ def build_archive_schedule(run: RunSettings, archives_origin: bool = True) -> Ar
 
 
 @dataclass(frozen=True)
+class ExportReported:
+    """A bundle of the run has been written, with the checkpoints of these steps."""
+
+    run_id: str
+    job_hash: str
+    lineage_hash: str
+    checkpoint_steps: tuple[int, ...]
+
+
+@dataclass(frozen=True)
 class BundleOutput:
     """Where a coordinator exports the finished job, before it lets the workers exit."""
 
     directory: Path
     signing_key: bytes = field(repr=False)  # empty for an unsigned bundle
-    is_written: bool = False  # by an earlier start, whose last backup is incomplete
+    is_written: bool = False  # by an earlier start, which has left a backup or a record to write
+    is_backup_complete: bool = False  # only the record of the export is left, which is optional
     result_lines: tuple[bytes, ...] = ()  # the validation results of that bundle
+    report: ExportReported | None = None  # of that bundle
     # If directory did not answer at the start: raises InputError unless it can take the bundle.
     deferred_check: Callable[[], object] | None = None
     # Set if a signal has ended the coordinator, which then may not have released the workers.
@@ -197,6 +209,7 @@ class CoordinatorSettings:
     credentials: Path | None = None
     exit_when_done: bool = False
     output: BundleOutput | None = None
+    hash_validation_rows: Callable[[], str] | None = None  # encodes all rows of --validate
     started_at_unix_s: float | None = None  # of the process, before it loaded the job
     job_path: Path | None = None  # of the job file
 

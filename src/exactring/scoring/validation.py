@@ -10,7 +10,7 @@ import os
 import signal
 import sys
 import tempfile
-from collections.abc import Generator, Iterator, Sequence
+from collections.abc import Generator, Iterable, Iterator, Sequence
 from contextlib import ExitStack, closing, contextmanager
 from functools import partial
 from pathlib import Path
@@ -66,6 +66,25 @@ def _check_first_rows(run: RunSettings, run_directory: Path, inputs: Sequence[Pa
         for batch in batches:
             if (row_count := row_count + len(batch.labels)) >= CHECKED_ROW_COUNT:
                 break
+
+
+def hash_validation_rows(run: RunSettings, run_directory: Path) -> str:
+    """Return the rows_hash that the results of run.validation_inputs would have."""
+
+    def hash_inputs() -> str:
+        with _open_preprocessing(run, run_directory) as directory:
+            return _hash_rows(_encode_rows(run.job, directory, run.validation_inputs))
+
+    return call_with_probes(run.validation_inputs, hash_inputs)
+
+
+def _hash_rows(batches: Iterable[Batch]) -> str:
+    """The hash does not depend on the boundaries of the batches."""
+    digests = [hashlib.sha256() for _ in Batch._fields]
+    for batch in batches:
+        for digest, array in zip(digests, map(np.asarray, batch), strict=True):
+            digest.update(array.tobytes())
+    return hashlib.sha256(b"".join(item.digest() for item in digests)).hexdigest()
 
 
 @contextmanager
@@ -129,18 +148,18 @@ class _Evaluator:
         return {**msgspec.to_builtins(metrics), "rows_hash": self._rows_hash, "curves": curves}
 
     def _store_rows(self, source: ClusterSource) -> None:
-        """The hash does not depend on the boundaries of the batches."""
-        job = source.read_newest(lambda history: history.job)
-        digests, self._batch_count = [hashlib.sha256() for _ in Batch._fields], 0
+        job, self._batch_count = source.read_newest(lambda history: history.job), 0
         self._targets = read_targets(source, job)
         self._file.seek(0)
         with source.open_preprocessing(job) as directory:
-            for batch in _encode_rows(job, directory, self._inputs):
-                self._batch_count += 1
-                for digest, array in zip(digests, map(np.asarray, batch), strict=True):
-                    digest.update(array.tobytes())
-                    np.save(self._file, array, allow_pickle=False)
-        self._rows_hash = hashlib.sha256(b"".join(item.digest() for item in digests)).hexdigest()
+            batches = _encode_rows(job, directory, self._inputs)
+            self._rows_hash = _hash_rows(map(self._store_batch, batches))
+
+    def _store_batch(self, batch: Batch) -> Batch:
+        self._batch_count += 1
+        for array in map(np.asarray, batch):
+            np.save(self._file, array, allow_pickle=False)
+        return batch
 
     def _load_rows(self) -> Iterator[Batch]:
         self._file.seek(0)

@@ -1,12 +1,17 @@
 """When a repeated coordinator without workers may report the end of its job."""
 
+import time
+from functools import partial
 from pathlib import Path
 
 import pytest
 from msgspec.structs import replace
 
+from exactring.cluster.coordinator.finished_outputs import FinishedOutputs
 from exactring.cluster.coordinator.finished_training import _read_outcome
 from exactring.cluster.settings import CoordinatorSettings, RunOptions, RunSettings
+from exactring.cluster.validation_log import encode_result
+from exactring.errors import IncompleteCopyError
 from exactring.storage.backups.store import BackupStore
 from tests.support.jobs import build_job
 from tests.support.ledgers import build_ledger
@@ -15,11 +20,14 @@ from tests.support.records import build_history
 JOB = build_job(steps=6)
 
 
-def read_outcome(directory, **fields):
+def read_outcome(directory, idle_s=0, events=b"", rows_hash="rows", **fields):
     run, history = RunSettings(job=JOB, **fields), build_history(JOB, build_ledger(JOB))
     history = replace(history, record=replace(history.record, settings_hash=run.hash_settings()))
-    settings = CoordinatorSettings(run=run, run_directory=directory, host="", port=0)
-    return _read_outcome(settings, history, b"")
+    settings = CoordinatorSettings(
+        run=run, run_directory=directory, host="", port=0, hash_validation_rows=lambda: rows_hash
+    )
+    idle_since_s = time.monotonic() - idle_s
+    return _read_outcome(settings, FinishedOutputs(settings), history, events, idle_since_s)
 
 
 def test_job_without_other_outputs_has_ended(tmp_path):
@@ -31,14 +39,16 @@ def test_manifest_of_the_last_step_is_no_complete_backup(tmp_path, monkeypatch):
     assert read_outcome(tmp_path, options=RunOptions(backup_path=tmp_path / "backup")) is None
 
 
-def test_logged_results_may_be_those_of_other_rows(tmp_path, monkeypatch):
-    monkeypatch.setattr(
-        "exactring.cluster.coordinator.finished_training.add_logged_results",
-        lambda status, *_: replace(status, best_step=1),
-    )
-    assert read_outcome(tmp_path, validation_inputs=(Path("holdout"),)) is None
+def test_logged_results_count_only_for_the_same_rows(tmp_path):
+    result = {"step": JOB.steps, "rows_hash": "rows", "log_loss": 0.5}
+    events = encode_result(0.0, result | {"weights_hash": build_ledger(JOB)[-1].weights_hash})
+    read = partial(read_outcome, tmp_path, events=events, validation_inputs=(Path("holdout"),))
+    assert read().best_step == JOB.steps
+    assert read(rows_hash="other") is None and read(events=b"") is None
+    with pytest.raises(IncompleteCopyError, match=r"steps \[6\] were not validated on these rows"):
+        read(rows_hash="other", idle_s=60)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it waits for the workers")
-def test_job_with_a_backup_reports_any_outcome(tmp_path):
-    assert read_outcome(tmp_path, options=RunOptions(backup_path=tmp_path / "backup"))
+def test_incomplete_backup_is_reported_if_no_worker_connects(tmp_path):
+    with pytest.raises(IncompleteCopyError, match="is incomplete: it has no intact step 6"):
+        read_outcome(tmp_path, idle_s=60, options=RunOptions(backup_path=tmp_path / "backup"))

@@ -4,7 +4,6 @@ import json
 import os
 import shutil
 import signal
-import subprocess
 import urllib.error
 import urllib.request
 from contextlib import ExitStack
@@ -315,10 +314,12 @@ def test_a_repeated_ring_replay_reports_no_results_of_other_validation_rows(orig
         coordinator, url = start_coordinator(stack, *arguments, original.holdout)
         machines = [start_machine(stack, url, tmp_path / x, "--exit-when-done") for x in "ab"]
         assert [item.wait(COMMAND_TIMEOUT_S) for item in (coordinator, *machines)] == [0, 0, 0]
-        other_rows = original.job.parent / "training.parquet"
-        coordinator, _ = start_coordinator(stack, *arguments, other_rows)
-        with pytest.raises(subprocess.TimeoutExpired):  # it needs its machines
-            coordinator.wait(15)
+        path = tmp_path / "run" / "replay-result.json"
+        expected = path.read_bytes()
+        for rows, exit_code in (original.holdout, 0), (original.job.parent / "training.parquet", 5):
+            coordinator, _ = start_coordinator(stack, *arguments, rows)
+            assert coordinator.wait(COMMAND_TIMEOUT_S) == exit_code
+            assert path.read_bytes() == expected
 
 
 @pytest.mark.parametrize("step", [1, 30])

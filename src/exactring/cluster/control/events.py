@@ -9,6 +9,7 @@ from dataclasses import dataclass, field
 from exactring.cluster.consensus.run_evidence import RunEvidence
 from exactring.cluster.control.commands import Commands
 from exactring.cluster.protocol import CoordinatorMessage, StoreFilePart, WorkerMessage
+from exactring.cluster.settings import ExportReported as ExportReported
 from exactring.storage.commit_record import CommitRecord, Coordination, History
 
 TICK_INTERVAL_S = 0.05
@@ -102,16 +103,6 @@ class MachinesOverdue:
     """These of Leader.list_blocking_machines have blocked the job for --retire-after."""
 
     machine_names: tuple[str, ...]
-
-
-@dataclass(frozen=True)
-class ExportReported:
-    """A bundle of the run has been written, with the checkpoints of these steps."""
-
-    run_id: str
-    job_hash: str
-    lineage_hash: str
-    checkpoint_steps: tuple[int, ...]
 
 
 Event = (

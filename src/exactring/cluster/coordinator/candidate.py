@@ -160,7 +160,9 @@ class Candidate:
             await self._resign()
         self.internal_errors.check_counts()
         if compute_options_checksum(self._settings.run) != self._options_checksum:
-            raise DamagedProcessError("the options changed in memory; restart the coordinator")
+            raise DamagedProcessError(
+                "the options or the message types changed in memory; restart the coordinator"
+            )
         try:
             may_lead = time.monotonic() >= self._may_lead_at_s
             # It must lead to resume the job, so that its job file and options apply.

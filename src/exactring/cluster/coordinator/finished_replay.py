@@ -3,11 +3,13 @@
 import asyncio
 import time
 from contextlib import suppress
+from functools import partial
 
 import msgspec
 from msgspec.structs import replace
 
 from exactring.cluster.coordinator.candidate import Candidate
+from exactring.cluster.coordinator.finished_outputs import VOTER_TIMEOUT_FACTOR, FinishedOutputs
 from exactring.cluster.coordinator.storage import CoordinatorStorage, EventLog
 from exactring.cluster.settings import CoordinatorSettings, RunSettings
 from exactring.cluster.status import Status
@@ -18,9 +20,8 @@ from exactring.datasets.regular_files import read_regular_file
 from exactring.errors import MismatchError
 from exactring.storage.commit_record import CommitRecord, Failure
 from exactring.storage.directories.run_directory import REPLAY_RESULT_FILE
+from exactring.system.background import start_daemon_call
 from exactring.system.decoding import DECODE_ERRORS
-
-VOTER_TIMEOUT_FACTOR = 2  # failure timeouts, in which machines that still run have connected
 
 
 class _StoredResult(msgspec.Struct):
@@ -43,10 +44,13 @@ async def wait_for_finished_replay(
     """
     run = settings.run
     timeout_s = VOTER_TIMEOUT_FACTOR * run.options.failure_timeout_s
-    deadline_s = time.monotonic() + timeout_s
+    outputs, idle_since_s = FinishedOutputs(settings), time.monotonic()
+    deadline_s = idle_since_s + timeout_s
     while True:
         await asyncio.sleep(POLL_INTERVAL_S)
         if (driver := candidate.driver) is None or driver.leader.published:
+            if driver or candidate.leader_url:  # a leader without workers resigns every 3T
+                idle_since_s = time.monotonic()
             deadline_s = time.monotonic() + timeout_s
         if time.monotonic() < deadline_s:
             continue
@@ -56,13 +60,20 @@ async def wait_for_finished_replay(
                 is_last_step, failure = record.step == run.options.until_step, record.failure
                 if not (is_last_step or failure):
                     failure = await asyncio.to_thread(_read_mismatch, settings, record)
-                status = _build_status(run, record, await event_log.read_lines())
+                events = await event_log.read_lines()
+                status = _build_status(run, record, events)
                 if failure:
                     return replace(
                         status, state="failed", exit_code=failure.exit_code, reason=failure.message
                     )
-                if is_last_step and not run.validation_inputs:  # the results may be of other rows
-                    return status
+                if is_last_step:
+                    arguments = status, record, run.expected_ledger, events, idle_since_s
+                    complete = partial(outputs.complete_status, *arguments)
+                    check = asyncio.wrap_future(start_daemon_call(complete, "outcome"))
+                    await asyncio.wait([check])
+                    is_active = candidate.driver and candidate.driver.leader.published
+                    if not is_active and (outcome := check.result()):
+                        return outcome
         deadline_s = time.monotonic() + timeout_s
 
 

@@ -6,13 +6,12 @@ from contextlib import suppress
 from functools import partial
 
 from exactring.cluster.coordinator.candidate import Candidate
-from exactring.cluster.coordinator.finished_replay import VOTER_TIMEOUT_FACTOR
+from exactring.cluster.coordinator.driver import LeaderDriver
+from exactring.cluster.coordinator.finished_outputs import VOTER_TIMEOUT_FACTOR, FinishedOutputs
 from exactring.cluster.coordinator.storage import EventLog
 from exactring.cluster.settings import CoordinatorSettings, RunSettings
 from exactring.cluster.status import Status
 from exactring.cluster.store.election import POLL_INTERVAL_S
-from exactring.cluster.validation_log import add_logged_results
-from exactring.errors import ExactringError
 from exactring.job.hashes import hash_job
 from exactring.storage.commit_record import History, hash_content
 from exactring.system.background import start_daemon_call
@@ -23,29 +22,44 @@ async def wait_for_finished_training(
 ) -> Status:
     """Return if no machine connects, and this directory has published the job's end."""
     timeout_s = VOTER_TIMEOUT_FACTOR * settings.run.options.failure_timeout_s
-    deadline_s = time.monotonic() + timeout_s
+    outputs, idle_since_s = FinishedOutputs(settings), time.monotonic()
+    deadline_s = idle_since_s + timeout_s
     while True:
         await asyncio.sleep(POLL_INTERVAL_S)
-        if (driver := candidate.driver) is None or driver.leader.publisher or driver.has_workers:
+        if (driver := candidate.driver) is None or _is_active(driver):
+            if driver or candidate.leader_url:  # a leader without workers resigns every 3T
+                idle_since_s = time.monotonic()
             deadline_s = time.monotonic() + timeout_s
         elif time.monotonic() >= deadline_s and (history := driver.leader.mirror):
-            with suppress(OSError, ExactringError):
-                read = partial(_read_outcome, settings, history, await event_log.read_lines())
-                if status := await asyncio.wrap_future(start_daemon_call(read, "outcome")):
+            with suppress(OSError):
+                events = await event_log.read_lines()
+                read = partial(_read_outcome, settings, outputs, history, events, idle_since_s)
+                check = asyncio.wrap_future(start_daemon_call(read, "outcome"))
+                await asyncio.wait([check])  # a backup's check takes long, and workers may connect
+                is_active = (driver := candidate.driver) and _is_active(driver)
+                if not is_active and (status := check.result()):
                     return status
             deadline_s = time.monotonic() + timeout_s
 
 
-def _read_outcome(settings: CoordinatorSettings, history: History, events: bytes) -> Status | None:
+def _is_active(driver: LeaderDriver) -> bool:
+    return driver.leader.publisher is not None or driver.has_workers
+
+
+def _read_outcome(
+    settings: CoordinatorSettings,
+    outputs: FinishedOutputs,
+    history: History,
+    events: bytes,
+    idle_since_s: float,
+) -> Status | None:
     """Return None if this command still has work to do."""
     run, record, entry = settings.run, history.record, history.entries[-1]
     if record.unconfirmed or record.lost_head or not _has_same_job(run, history):
         return None
     if failure := record.failure:  # another store's leader may have passed it with an edit
         return Status(state="failed", exit_code=failure.exit_code, reason=failure.message)
-    # Only the workers can complete a bundle or a backup, or validate other rows.
-    needs_workers = settings.output or run.options.backup_path or run.validation_inputs
-    if record.step < run.job.steps or needs_workers:
+    if record.step < run.job.steps or settings.output:  # only the workers can complete a bundle
         return None
     status = Status(
         state="finished",
@@ -59,7 +73,7 @@ def _read_outcome(settings: CoordinatorSettings, history: History, events: bytes
         chain_hash=record.chain_hash,
         loss=entry.loss,
     )
-    return add_logged_results(status, events, record.archives, lambda: history.entries)
+    return outputs.complete_status(status, record, history.entries, events, idle_since_s)
 
 
 def _has_same_job(run: RunSettings, history: History) -> bool:

@@ -21,6 +21,7 @@ from exactring.cluster.coordinator.bundle_export import BundleExporter
 from exactring.cluster.coordinator.candidate import Candidate
 from exactring.cluster.coordinator.done_delivery import IsForeign
 from exactring.cluster.coordinator.driver import LeaderDriver, TermEndedError
+from exactring.cluster.coordinator.finished_outputs import WORKER_TIMEOUT_FACTOR
 from exactring.cluster.coordinator.finished_replay import wait_for_finished_replay
 from exactring.cluster.coordinator.finished_training import wait_for_finished_training
 from exactring.cluster.coordinator.forwarding import Forwarder
@@ -40,7 +41,7 @@ from exactring.cluster.store.backend import Backend, PrefixedBackend
 from exactring.cluster.store.election import ControlStore
 from exactring.cluster.store.sqlite import SqliteBackend
 from exactring.cluster.store.store_url import open_backend
-from exactring.errors import IncompleteCopyError, InputError
+from exactring.errors import ExactringError, IncompleteCopyError, InputError
 from exactring.job.hashes import hash_job
 from exactring.object_store import is_present
 from exactring.object_store.transient_errors import reclassify_disk_faults
@@ -58,7 +59,6 @@ from exactring.transport.sockets import LISTEN_BACKLOG
 
 OUTCOME_ATTEMPT_COUNT = 3  # each lasts as long as the lease, so an outage ends the term first
 SHUTDOWN_TIMEOUT_S = 1.0
-WORKER_TIMEOUT_FACTOR = 6  # failure timeouts, if only the last backup remains to be written
 ERROR_EXIT_TIMEOUT_S = 30  # with damaged memory, the event loop may never finish its tasks
 ACCEPT_BATCH_SIZE = 16  # TLS handshakes that start between two turns of the connected workers
 _logger = logging.getLogger(__name__)
@@ -175,7 +175,8 @@ async def _serve_requests(
         job_end = _wait_for_end(settings, candidate, storage, exporter, stop_signals)
         tasks.append(asyncio.create_task(job_end))
         if settings.output is not None and settings.output.is_written:
-            tasks.append(asyncio.create_task(_require_workers(settings.run, candidate)))
+            limit = _limit_term if settings.output.is_backup_complete else _require_workers
+            tasks.append(asyncio.create_task(limit(settings.run, candidate)))
         elif settings.output is not None:
             bundle = exporter.wait_for_earlier_bundle(settings.output, lambda: candidate.driver)
             tasks.append(asyncio.create_task(bundle))
@@ -248,7 +249,7 @@ async def _wait_for_end(
     stop_signals: list[int],
 ) -> Status:
     """Return the final status if the end of the job is also the end of this process."""
-    reported_term_id = confirmed_term_id = None
+    reported_term_id = confirmed_term_id = exported_term_id = None
     while True:
         await asyncio.sleep(TICK_INTERVAL_S)
         driver = candidate.driver
@@ -259,6 +260,11 @@ async def _wait_for_end(
             if driver.has_workers:  # else it could only fail
                 await exporter.attempt_export()
                 driver.request_backup_comparison()  # the last one may be as old as the export
+            continue
+        report = settings.output.report if settings.output else None
+        if report and exported_term_id != driver.term_id and _has_finished(driver):
+            exported_term_id = driver.term_id
+            driver.dispatch(report)  # the start that wrote the bundle may have ended before that
             continue
         exporter.failure_count = 0  # after a recovery, earlier failures predict nothing
         if not driver.is_done or candidate.validator.is_pending(driver.leader):
@@ -307,6 +313,12 @@ async def _require_workers(run: RunSettings, candidate: Candidate) -> NoReturn:
         f"unreadable, and no worker has connected for {timeout_s:g} s, other than those of a later "
         "job. Start the workers and repeat the command, or omit --backup"
     )
+
+
+async def _limit_term(run: RunSettings, _: Candidate) -> NoReturn:
+    """The outputs are complete, so the command ends also if the voters cannot store a record."""
+    await asyncio.sleep(timeout_s := WORKER_TIMEOUT_FACTOR * run.options.failure_timeout_s)
+    raise ExactringError(f"the voters have not stored its record within {timeout_s:g} s")
 
 
 def _has_finished(driver: LeaderDriver) -> bool:
