@@ -15,6 +15,7 @@ from exactring.cluster.consensus.run_evidence import RunEvidence
 from exactring.cluster.coordinator.job_guard import Revision
 from exactring.cluster.coordinator.other_coordinators import OtherCoordinators
 from exactring.cluster.settings import RunSettings
+from tests.support.cluster.job_endings import use_prelude
 from tests.support.commands import (
     ENDLESS_STEP_COUNT,
     kill_processes,
@@ -141,6 +142,54 @@ def test_voter_records_beside_the_output_end_with_the_job(tmp_path, site):
     coordinator = site.start_coordinator(0, *options, "--exit-when-done", name=5)
     assert coordinator.wait(TIMEOUT_S) == 0
     assert os.listdir(tmp_path / "outputs") == ["bundle"]
+
+
+def move_machines(site, options):
+    """The second coordinator leads the restarted machines to step 9. Return all three."""
+    for index, step in enumerate([5, 9]):
+        coordinator = site.start_coordinator(index, *options, "--until-step", step)
+        processes = [coordinator, *site.start_machines("ab", index)]
+        wait_for_status(site.urls[index], lambda status, step=step: status.saved_step == step)
+        kill_processes(processes * (index == 0))
+    return processes
+
+
+def test_leader_does_not_finish_while_its_voters_wait_at_another_url(tmp_path, site):
+    site.job, options = write_job_file(tmp_path / "job.toml", 40), ("--retire-after", 2)
+    kill_processes(move_machines(site, options)[:1])
+    site.start_coordinator(0, *options)
+    site.start_machines("cd", 0)
+    status = wait_for_status(
+        site.urls[0], lambda s: s.saved_step or "last step" in (s.reason or "")
+    )
+    assert (status.state, status.saved_step) == ("paused", None)
+
+
+def test_leader_asks_the_former_url_of_its_machines_for_the_end(tmp_path, site):
+    site.job, options = write_job_file(tmp_path / "job.toml", 40), ("--retire-after", 2)
+    kill_processes(move_machines(site, options))
+    site.start_coordinator(0, *options)
+    site.start_machines("cd", 0)
+    wait_for_status(site.urls[0], lambda status: status.saved_step == 40)
+    site.start_machines("ab", 1)
+    site.start_coordinator(1, *options, "--until-step", 9)
+    assert wait_for_step_or_pause(site.urls[1], ("c", "d")).saved_step in (None, 40)
+
+
+def test_stop_binds_a_coordinator_that_no_relay_reaches_by_its_age(tmp_path, site, monkeypatch):
+    site.start_coordinator(1)
+    use_prelude(monkeypatch, "import time; read = time.time; time.time = lambda: read() - 3600")
+    first = site.start_coordinator(0)
+    monkeypatch.undo()
+    machines = site.start_machines("ab", 0)
+    wait_for_progress(site.urls[0])
+    run_command("stop", site.urls[0])
+    kill_processes([first, *machines])
+    site.start_machines("ab", 1)
+    status = wait_for_status(
+        site.urls[1], lambda s: s.saved_step and s.state in ("stopped", "running")
+    )
+    assert status.state == "stopped"
 
 
 def test_resume_does_not_replace_a_run_that_another_coordinator_leads(tmp_path, site):

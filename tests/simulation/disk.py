@@ -32,6 +32,7 @@ class Disk:
         self.files = {}  # the last part of each blob, by hash
         self.part_counts = {}  # of the blobs that lack their last part
         self.chunks = {}  # step -> chunk indices
+        self.now_s, self.stop_times_s = 0.0, {}  # by its own clock; by stopped_at_unix_s
 
     def take_snapshot(self):
         snapshot = copy.copy(self)
@@ -59,6 +60,9 @@ class Disk:
                     replace(state, record=request.record),
                     request.job or self.job,
                 )
+                if request.stop_age_s is not None:
+                    times_s = {request.record.stopped_at_unix_s: self.now_s - request.stop_age_s}
+                    self.stop_times_s = times_s | self.stop_times_s
                 self.jobs = self.jobs | {request.record.job_hashes[-1]: self.job}
                 self.entries = self.entries[: entries[0].step if entries else None] + entries
                 self.manifests |= {hash_manifest(item): item for item in request.manifests}
@@ -75,6 +79,9 @@ class Disk:
             case protocol.ReadHistory():
                 reply = protocol.HistoryReply(state.record, self.job, dict(self.manifests))
                 return [*protocol.split_pages(self.entries), reply]
+        if self.state.record and self.state.record.stopped_at_unix_s in self.stop_times_s:
+            stopped_at_s = self.stop_times_s[self.state.record.stopped_at_unix_s]
+            fields["stop_age_s"] = self.now_s - stopped_at_s
         checkpoints = self.state.record.checkpoints if self.state.record else []
         hashes = tuple(c.manifest_hash for c in checkpoints if c.manifest_hash in self.manifests)
         listing = self._list_chunks() if isinstance(request, protocol.Probe) else None

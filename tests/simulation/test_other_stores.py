@@ -8,6 +8,11 @@ import dataclasses
 import pytest
 from msgspec.structs import replace
 
+from exactring.cluster.consensus.run_evidence import (
+    MAX_COORDINATOR_URL_COUNT,
+    RelayedStop,
+    RunEvidence,
+)
 from exactring.cluster.control.commit.reads import ReadConfirmer
 from exactring.job.spec import Exclusion
 from exactring.storage.commit_record import MachineId
@@ -400,18 +405,7 @@ def test_relayed_stop_does_not_bind_after_a_resume():
     wait_for_read(world, 400)
 
 
-@pytest.mark.parametrize(
-    "is_cut_off",
-    [
-        False,
-        pytest.param(
-            True,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="only clocks order it and the stop"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("is_cut_off", [False, True])
 def test_stop_binds_a_running_coordinator_whose_clock_is_ahead(is_cut_off):
     world, _ = create_trained_world(has_separate_stores=True)
     first, second = list_coordinators(world)
@@ -423,6 +417,55 @@ def test_stop_binds_a_running_coordinator_whose_clock_is_ahead(is_cut_off):
     step = world.published.record.step
     run_for(world, 10)
     assert world.published.record.step == step
+
+
+def test_start_after_a_stop_resumes_although_its_store_is_lost_and_its_clock_is_behind():
+    world, _ = create_trained_world()
+    assert world.coordinators["coordinator-0"].stop_job(requested_at_s=3600.0)
+    run_for(world, 3)
+    restart_coordinator(world, is_store_lost=True)
+    wait_for_read(world, world.published.record.step + 100)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no clock has measured its age")
+def test_stop_binds_a_running_coordinator_after_every_voters_clock_has_jumped():
+    world, names = create_trained_world(has_separate_stores=True)
+    first, second = list_coordinators(world)
+    world.cut_links.add((first.host, second.host))
+    assert first.stop_job()
+    run_for(world, 3)
+    for disk in map(world.disks.get, names):  # as after a reboot with a clock that is ahead
+        disk.stop_times_s = {key: at_s - 3600 for key, at_s in disk.stop_times_s.items()}
+    first.kill()
+    step = world.published.record.step
+    run_for(world, 10)
+    assert world.published.record.step == step
+
+
+def test_relayed_stop_of_another_run_does_not_bind():
+    world, _ = create_trained_world()
+    restart_coordinator(world)
+    world.coordinators["coordinator-0"].receive_stop(RelayedStop(world.clock.now_s, 9, "other"))
+    wait_for_read(world, 200)
+
+
+def test_url_that_a_worker_lists_displaces_one_that_only_records_have():
+    evidence = RunEvidence()
+    evidence.add_coordinator_urls(f"old-{index}" for index in range(MAX_COORDINATOR_URL_COUNT))
+    evidence.add_coordinator_urls(["old-0", "new"], is_listed=True)
+    assert {"old-0", "new"} < evidence.coordinator_urls
+    assert len(evidence.coordinator_urls) == MAX_COORDINATOR_URL_COUNT
+
+
+def test_notice_counts_only_with_a_later_record_of_a_known_run():
+    world, _ = create_trained_world()
+    evidence, record = RunEvidence(), world.published.record
+    evidence.add_record(record, is_published=True)
+    for ignored in record, replace(record, run_id="other", epoch=9):
+        evidence.add_notice(ignored, ["url"])
+    assert not (evidence.coordinator_urls or evidence.list_external_records())
+    evidence.add_notice(later := replace(record, epoch=9), ["url"])
+    assert (evidence.coordinator_urls, evidence.list_external_records()) == ({"url"}, [later])
 
 
 def test_repeated_retire_keeps_the_replacements():

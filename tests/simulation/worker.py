@@ -301,6 +301,7 @@ class Worker(SupervisedProcess):
             connection.send(protocol.DiskFailed("full", is_reply=True))
             return
         self.disk.free_byte_count = self._world.free_byte_counts.get(self.host)
+        self.disk.now_s = self.clock.now_s
         for reply in self.disk.answer_request(request, entries):
             connection.send(reply)
 

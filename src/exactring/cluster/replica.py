@@ -31,6 +31,7 @@ from exactring.storage.ledger.entry import (
     decode_entries,
     find_broken_link,
 )
+from exactring.system.clock_marks import create_clock_mark, measure_age_s
 from exactring.system.decoding import DECODE_ERRORS
 from exactring.system.locks import wait_for_lock
 
@@ -64,6 +65,7 @@ class Replica(HistoryStore):
             is_history_readable=self._is_readable(state),
             is_restored=bool(forgotten) or self._state_file.is_restored(state),
             retiring_record=state.retiring_record or forgotten,
+            stop_age_s=_measure_stop_age_s(state),
             listing=listing,
             free_byte_count=free_byte_count,
             step_byte_counts=self._count_step_bytes(state.record)
@@ -97,9 +99,9 @@ class Replica(HistoryStore):
             if defect := find_commit_defect(state.record, commit, entries):
                 return defect
             if accepts_commit(_describe_state(state), commit, entries):
-                self._state_file.write_records(
-                    state, self._extend(state, commit.record, commit.job, entries, commit.manifests)
-                )
+                stored = _mark_stop(state, commit)
+                stored = self._extend(stored, commit.record, commit.job, entries, commit.manifests)
+                self._state_file.write_records(state, stored)
                 self._delete_superseded_manifests(commit.record, state.published)
         return None
 
@@ -158,6 +160,19 @@ def _spool_linked_entries(blocks: Iterable[bytes], last_step: int, spool: Ledger
         if not page or (previous := page[-1]).step == last_step:
             break
     return True
+
+
+def _mark_stop(state: HistoryState, commit: Commit) -> HistoryState:
+    at_unix_s, age_s = commit.record.stopped_at_unix_s, commit.stop_age_s
+    if at_unix_s is None or age_s is None or (state.stop and state.stop[0] == at_unix_s):
+        return state
+    return replace(state, stop=(at_unix_s, create_clock_mark(age_s)))
+
+
+def _measure_stop_age_s(state: HistoryState) -> float | None:
+    if state.stop and state.record and state.stop[0] == state.record.stopped_at_unix_s:
+        return measure_age_s(state.stop[1])
+    return None
 
 
 def _describe_state(state: HistoryState) -> MachineState:

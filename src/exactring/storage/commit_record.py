@@ -12,6 +12,7 @@ from exactring.storage.ledger.entry import LedgerEntry
 Hash = Annotated[str, Meta(pattern=r"\A[0-9a-f]{64}\Z")]
 Natural = Annotated[int, Meta(ge=0, le=2**63 - 1)]
 EMPTY_HASH = hashlib.sha256().hexdigest()
+MAX_FORMER_URL_COUNT = 4  # each costs the machines a request every second
 
 
 class MachineId(Struct, frozen=True, order=True):
@@ -70,6 +71,7 @@ class Coordination(Struct, frozen=True, kw_only=True, omit_defaults=True):
     has_retire_after: bool = False  # this leader or an earlier one has --retire-after
     has_earlier_store: bool = False  # a leader has taken over without the last publication
     urls: tuple[str, ...] = ()  # the --coordinator URLs of the workers that have several
+    former_urls: tuple[str, ...] = ()  # those that workers listed before a restart, the latest last
     replaced_run_ids: tuple[str, ...] = ()  # those that the backup had when this run began
     confirmed_job_hash: Hash | None = None  # if the record is withheld: the last that readers saw
 
@@ -242,6 +244,10 @@ class History(Struct, frozen=True):
     job: Job
     entries: list[LedgerEntry]  # steps 0 to record.step
     manifests: dict[str, bytes]  # by manifest hash
+
+
+def merge_former_urls(*urls: str) -> tuple[str, ...]:
+    return tuple(dict.fromkeys(urls))[-MAX_FORMER_URL_COUNT:]
 
 
 def hash_content(content: bytes) -> str:

@@ -22,6 +22,10 @@ class RelayedStop(Struct, frozen=True):
 
     at_unix_s: float
     epoch: int  # a record of a later one, without this stop, has resumed the job
+    run_id: str | None = None  # None if its coordinator knows of no run yet
+
+    def applies_to_run(self, run_id: str) -> bool:
+        return self.run_id in (None, run_id)
 
 
 class _RecordSet:
@@ -75,7 +79,10 @@ class RunEvidence:
         self.backup_history: History | None = None
         self._publications, self._proposals, self._backup = _RecordSet(), _RecordSet(), _RecordSet()
         self.coordinator_urls: set[str] = set()  # they may include this coordinator's own
+        self._listed_urls: set[str] = set()  # by the workers that have connected to this process
         self.unread_urls: set[str] = set()  # no attempt has ended since the last request
+        self.former_urls: tuple[str, ...] = ()  # of the run's record; no decision waits for them
+        self.stop_times_s: dict[float, float] = {}  # by at_unix_s, in the time of Context.now_s
         self.relayed_stop: RelayedStop | None = None
         self._coordinators = _RecordSet()
         self._discarded_run_ids: set[str] = set()
@@ -100,16 +107,30 @@ class RunEvidence:
         self.unread_urls = set(self.coordinator_urls)
         self.request_backup_read()
 
-    def add_coordinator_urls(self, urls: Iterable[str]) -> None:
+    def add_coordinator_urls(self, urls: Iterable[str], is_listed: bool = False) -> None:
+        """If there is no room, a URL that a worker lists replaces one that only records have."""
         for url in urls:
-            has_room = len(self.coordinator_urls) < MAX_COORDINATOR_URL_COUNT
-            if has_room and url not in self.coordinator_urls:
-                self.coordinator_urls.add(url)
-                self.unread_urls.add(url)
+            if is_listed:
+                self._listed_urls.add(url)
+            if url in self.coordinator_urls:
+                continue
+            if len(self.coordinator_urls) == MAX_COORDINATOR_URL_COUNT:
+                if not (is_listed and (unlisted := self.coordinator_urls - self._listed_urls)):
+                    continue
+                self.coordinator_urls.remove(min(unlisted))
+            self.coordinator_urls.add(url)
+            self.unread_urls.add(url)
 
     def add_coordinator_record(self, record: CommitRecord) -> None:
         self._coordinators.add_record(record)
         self._publications.add_record(record)
+
+    def add_notice(self, record: CommitRecord, coordinator_urls: Iterable[str] = ()) -> None:
+        """Add a publication that has crossed a former URL, which may now serve another run."""
+        known = [item for item in self.list_publications() if item.run_id == record.run_id]
+        if known and not record.unconfirmed and not any(_supersedes(x, record) for x in known):
+            self.add_coordinator_urls(coordinator_urls)
+            self.add_coordinator_record(record)
 
     def request_backup_read(self, voter_record: CommitRecord | None = None) -> None:
         self.request_count, self.voter_record = self.request_count + 1, voter_record

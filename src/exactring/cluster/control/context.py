@@ -77,6 +77,16 @@ class Context:
     def external_checkpoints(self) -> ExternalCheckpoints:
         return ExternalCheckpoints(self.run)
 
+    def record_stop_age(self, at_unix_s: float | None, age_s: float | None) -> None:
+        """A message's delay only lowers an age, so the highest one counts."""
+        if at_unix_s is not None and age_s is not None:
+            times_s, time_s = self.term.evidence.stop_times_s, self.now_s - age_s
+            times_s[at_unix_s] = min(time_s, times_s.get(at_unix_s, time_s))
+
+    def find_stop_age_s(self, at_unix_s: float | None) -> float | None:
+        time_s = None if at_unix_s is None else self.term.evidence.stop_times_s.get(at_unix_s)
+        return None if time_s is None else self.now_s - time_s
+
     def allocate_attempt(self) -> int:
         self.attempt_count += 1
         return (self.epoch << 32) + self.attempt_count - 1

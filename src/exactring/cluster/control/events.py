@@ -37,6 +37,7 @@ class Term:
     is_store_restored: bool = False  # the store is in a copy of the coordinator's directory
     evidence: RunEvidence = field(default_factory=RunEvidence)  # shared by the terms of a process
     earlier_stops: tuple[float, ...] = ()  # the store had them before this process started
+    has_late_stop_read: bool = False  # the store was down then, so clocks chose earlier_stops
 
 
 @dataclass(frozen=True)

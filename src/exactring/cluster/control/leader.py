@@ -147,7 +147,8 @@ class Leader:
         """The operator's stop, as other coordinators are told of it."""
         at_unix_s, newest = self._state.stopped_at_unix_s, self._discovery.newest
         epoch = max(self._context.epoch, newest.epoch if newest else 0)
-        return None if at_unix_s is None else RelayedStop(at_unix_s, epoch)
+        run_id = None if self._discovery.is_run_tentative else self._discovery.run_id
+        return None if at_unix_s is None else RelayedStop(at_unix_s, epoch, run_id)
 
     @property
     def awaits_second_zone(self) -> bool:
@@ -269,7 +270,7 @@ class Leader:
             case events.Received(connection_id, message) if connection_id in roster.workers:
                 self._receive_message(roster.workers[connection_id], message)
             case events.Received(connection_id, protocol.Hello() as hello):
-                context.term.evidence.add_coordinator_urls(hello.coordinator_urls)
+                context.term.evidence.add_coordinator_urls(hello.coordinator_urls, is_listed=True)
                 roster.admit(connection_id, hello)
             case events.Received(connection_id):
                 context.actions.append(events.Close(connection_id))
@@ -303,6 +304,7 @@ class Leader:
             # A client repeats its request while it waits, which must not add records to wait for.
             case events.StopRequested(at_unix_s) if state.stopped_at_unix_s is None or self.is_done:
                 state.stopped_at_unix_s = at_unix_s
+                context.record_stop_age(at_unix_s, 0.0)
             case events.ExportReported() if state.publisher:
                 if self.is_done or self._logged_state[0] == "finished":
                     _record_export(state.publisher, event)
@@ -491,7 +493,7 @@ class Leader:
         )
         if self._state.stopped_at_unix_s is None:
             record = head.history.record if head.history else None
-            self._state.stopped_at_unix_s = _find_binding_stop(context.term, record)
+            self._state.stopped_at_unix_s = _find_binding_stop(context, record)
         self._absent_voters.apply_decision(publisher)
         has_lease = self._discovery.decision.has_stored_record and not context.term.is_exclusive
         if head.history and not (has_lease or context.run.expected_machines):
@@ -597,16 +599,20 @@ class Leader:
                 self._context.send(worker.connection_id, done)
 
 
-def _find_binding_stop(term: Term, head: CommitRecord | None) -> float | None:
+def _find_binding_stop(context: Context, head: CommitRecord | None) -> float | None:
     """Return the time of a stop that this process did not start after."""
     at_unix_s, epoch = (head.stopped_at_unix_s, head.epoch) if head else (None, 0)
-    relayed = term.evidence.relayed_stop
-    if relayed and (epoch <= relayed.epoch or at_unix_s == relayed.at_unix_s):
+    term, relayed = context.term, context.term.evidence.relayed_stop
+    is_relayed = relayed and (head is None or relayed.applies_to_run(head.run_id))
+    if relayed and is_relayed and (epoch <= relayed.epoch or at_unix_s == relayed.at_unix_s):
         return relayed.at_unix_s
-    if at_unix_s is None or at_unix_s in term.earlier_stops:
+    age_s = context.find_stop_age_s(at_unix_s)
+    is_earlier = at_unix_s in term.earlier_stops and (age_s is None or not term.has_late_stop_read)
+    if at_unix_s is None or is_earlier:
         return None
-    # Only a stop that neither the store nor its leader has delivered is ordered by clocks.
-    return at_unix_s if at_unix_s >= term.process_started_at_unix_s else None
+    # Two hosts' clocks are compared only if no voter knows the age, as after an earlier release.
+    own_unix_s = at_unix_s if age_s is None else context.now_unix_s - age_s
+    return at_unix_s if own_unix_s >= term.process_started_at_unix_s else None
 
 
 def _record_export(publisher: Publisher, event: events.ExportReported) -> None:

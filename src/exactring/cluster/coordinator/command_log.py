@@ -21,6 +21,7 @@ from exactring.storage.directories.restore_markers import (
     list_markers,
 )
 from exactring.storage.directories.run_directory import STORE_FILE
+from exactring.system.clock_marks import create_clock_mark, measure_age_s
 from exactring.system.files import create_directory
 
 MAX_CTIME_LAG_S = 2.0  # after a write; it allows for file systems with coarse timestamps
@@ -31,6 +32,8 @@ class CommandLog:
 
     def __init__(self, settings: CoordinatorSettings, storage: CoordinatorStorage) -> None:
         self.started_at_unix_s = settings.started_at_unix_s or time.time()
+        self._start_mark = create_clock_mark(age_s=time.time() - self.started_at_unix_s)
+        self.has_late_stop_read = False
         self.earlier_stops: tuple[float, ...] = ()  # they preceded this process, which resumes them
         self._storage = storage
         # An exclusive store needs no stop: only a restarted process reads it, and that one resumes.
@@ -58,6 +61,9 @@ class CommandLog:
     def retired_names(self) -> set[str]:
         return {machine.name for machine in self._commands.retired}
 
+    def measure_uptime_s(self) -> float:
+        return measure_age_s(self._start_mark)
+
     async def poll_resume(self) -> str | None:
         """Return the term to preempt, if this process is the restarted leader of a stopped job."""
         if self._is_exclusive or (self._has_read_stops and not self.earlier_stops):
@@ -66,6 +72,7 @@ class CommandLog:
         commands = await self._read_commands()
         has_led = self._storage.store.url in commands.stop_leader_urls
         if not self._has_read_stops:
+            self.has_late_stop_read = is_late
             end_unix_s = math.inf if is_late else -math.inf if has_led else time.time()
             await self._read_earlier_stops(commands, end_unix_s)
         is_resuming = has_led and commands.stopped_at_unix_s in self.earlier_stops

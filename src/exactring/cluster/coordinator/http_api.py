@@ -27,7 +27,13 @@ from exactring.cluster.coordinator.job_guard import REVISION_PATH, Revision
 from exactring.cluster.coordinator.other_coordinators import KNOWN_RECORDS_PATH, RELAYED_STOP_PATH
 from exactring.cluster.coordinator.retirement import retire_machines
 from exactring.cluster.coordinator.storage import EventLog
-from exactring.cluster.protocol import STALLED_HEADER, WAITING_HEADER, WORKER_PATH
+from exactring.cluster.protocol import (
+    RUN_NOTICE_PATH,
+    STALLED_HEADER,
+    WAITING_HEADER,
+    WORKER_PATH,
+    RunNotice,
+)
 from exactring.cluster.settings import CoordinatorSettings
 from exactring.cluster.status import FINAL_STATES, CheckpointHolders, Status
 from exactring.cluster.store.backend import StoreError
@@ -79,6 +85,7 @@ class HttpApi:
                 web.get(KNOWN_RECORDS_PATH, self._get_known_records),
                 web.post("/v1/stop", route(self._post_stop)),
                 web.post(RELAYED_STOP_PATH, self._post_relayed_stop),
+                web.post(RUN_NOTICE_PATH, self._post_run_notice),
                 web.post("/v1/retire", route(self._post_retire)),
                 web.post("/v1/pin", route(_post_pin)),
                 web.post("/v1/exported", route(_post_exported)),
@@ -175,9 +182,20 @@ class HttpApi:
             stop = msgspec.json.decode(await request.read(), type=RelayedStop)
         except DECODE_ERRORS as error:
             raise web.HTTPBadRequest(text=f"invalid relayed stop: {error}") from error
-        self._candidate.evidence.relayed_stop, driver = stop, self._candidate.driver
-        if driver and driver.leader.publisher and driver.leader.current_stop is None:
+        publisher = driver.leader.publisher if (driver := self._candidate.driver) else None
+        if publisher and publisher.published and not stop.applies_to_run(publisher.run_id):
+            raise web.HTTPConflict(text=f"this coordinator leads run {publisher.run_id}")
+        self._candidate.evidence.relayed_stop = stop
+        if driver and publisher and driver.leader.current_stop is None:
             driver.dispatch(StopRequested(stop.at_unix_s))
+        return web.Response()
+
+    async def _post_run_notice(self, request: web.Request) -> web.Response:
+        try:
+            notice = msgspec.json.decode(await request.read(), type=RunNotice)
+        except DECODE_ERRORS as error:
+            raise web.HTTPBadRequest(text=f"invalid notice: {error}") from error
+        self._candidate.evidence.add_notice(notice.published, notice.coordinator_urls)
         return web.Response()
 
     async def _post_retire(self, request: web.Request, driver: LeaderDriver) -> web.Response:

@@ -52,6 +52,22 @@ class OtherCoordinators:
             evidence.unread_urls -= urls
             due_at_s = time.monotonic() + self._run.options.failure_timeout_s
 
+    async def read_former_urls(self) -> NoReturn:
+        """A leader there may have finished the job while the machines were down."""
+        evidence, read_urls, due_at_s = self._evidence, set[str](), 0.0
+        while True:
+            await asyncio.sleep(TICK_INTERVAL_S)
+            if (urls := set(evidence.former_urls)) != read_urls or time.monotonic() >= due_at_s:
+                await asyncio.gather(*map(self._read_former_url, urls - {self._own_url}))
+                read_urls, due_at_s = urls, time.monotonic() + self._run.options.failure_timeout_s
+
+    async def _read_former_url(self, url: str) -> None:
+        with suppress(TimeoutError, *DECODE_ERRORS):
+            async with asyncio.timeout(REQUEST_TIMEOUT_S):
+                known = await self._fetch_records(url)
+            for record in known.records:
+                self._evidence.add_notice(record)
+
     async def relay_stop(self, stop: RelayedStop) -> list[str]:
         """Return the URLs at which a coordinator may be running that has not received stop."""
         urls, content = (

@@ -16,6 +16,7 @@ from exactring.cluster.machine.handover.peer_client import PeerClient, send_valu
 from exactring.cluster.network.handover_messages import PeerNotice
 from exactring.cluster.protocol import Peer, Peers
 from exactring.cluster.settings import DEFAULT_FAILURE_TIMEOUT_S
+from exactring.storage.commit_record import merge_former_urls
 from exactring.storage.directories.machine_record import (
     PeerList,
     read_machine_record,
@@ -35,6 +36,11 @@ def read_peers(directory: Path) -> PeerList:
         return _NO_PEERS
 
 
+def list_former_urls(peers: PeerList, coordinator_urls: tuple[str, ...]) -> tuple[str, ...]:
+    urls = *peers.former_urls, *peers.coordinator_urls
+    return merge_former_urls(*(url for url in urls if url not in coordinator_urls))
+
+
 class PeerRegistry:
     """One process's access to the stored peers. If a write fails, the previous addresses stay."""
 
@@ -42,7 +48,8 @@ class PeerRegistry:
         self, directory: Path, coordinator_urls: tuple[str, ...], tls: TlsContexts | None
     ) -> None:
         self._directory, self._urls, self._tls = directory, coordinator_urls, tls
-        self._has_moved = self._is_other_cluster(read_peers(directory))
+        self._has_moved = self._is_other_cluster(peers := read_peers(directory))
+        self.former_urls = list_former_urls(peers, coordinator_urls)
 
     def record_move(self) -> None:
         """Store whether the peers are of other coordinator URLs, which the listings tell them."""
@@ -67,7 +74,8 @@ class PeerRegistry:
             if keeps_omitted and not self._is_other_cluster(previous):
                 machines += (peer for peer in previous.machines if peer.machine.name not in names)
             former = tuple(item for item in previous.former_machines if item.name not in names)
-            return PeerList(machines, peers.failure_timeout_s, self._urls, former, peers.job_space)
+            timeout_s, former_urls = peers.failure_timeout_s, list_former_urls(previous, self._urls)
+            return PeerList(machines, timeout_s, self._urls, former, peers.job_space, former_urls)
 
         self._update_peers(update)
 

@@ -10,6 +10,7 @@ from exactring.storage.ledger.entry import LedgerEntry
 
 PROTOCOL_VERSION = 7  # it covers the ring's frames too
 WORKER_PATH = "/v1/worker"
+RUN_NOTICE_PATH = "/v1/run-notice"
 WAITING_HEADER = "Exactring-Waiting"  # the worker has found no leader for several failure timeouts
 STALLED_HEADER = "Exactring-Stalled"  # the worker's steps have stopped
 MAX_MESSAGE_BYTES = 128 << 20  # of one WebSocket frame

@@ -39,6 +39,7 @@ class Commit(Message, frozen=True):
     leader_id: str
     job: Job | None  # None if the machine has it
     manifests: list[bytes]  # those that the machine lacks
+    stop_age_s: float | None = None  # of record's stop, if the leader knows it
 
 
 class MarkPublished(Message, frozen=True):
@@ -99,6 +100,7 @@ class MachineState(Message, frozen=True, kw_only=True):
     step_byte_counts: dict[int, Natural] = {}
     file_system_id: str | None = None  # equal on the machines that share free_byte_count
     is_restored: bool = False  # the directory was copied or restored since its last publication
+    stop_age_s: float | None = None  # of record's stop, by this machine's own clocks
 
 
 class HistoryReply(Message, frozen=True):

@@ -8,6 +8,7 @@ from msgspec import Meta, Struct
 from exactring.cluster.protocol.base import PROTOCOL_VERSION, LedgerPage, Message, Positive
 from exactring.cluster.protocol.machine_messages import FilePart, HistoryReply, MachineState
 from exactring.storage.commit_record import (
+    CommitRecord,
     Failure,
     Hash,
     MachineId,
@@ -42,6 +43,14 @@ class Hello(Message, frozen=True, kw_only=True):
     ring_size: Natural  # of its last generation: tells a new leader how many workers to expect
     running: RunningGeneration | None = None
     coordinator_urls: tuple[str, ...] = ()  # from worker 0 only, if it has several
+    former_urls: tuple[str, ...] = ()  # from worker 0 only: those that its machine listed before
+
+
+class RunNotice(Struct, frozen=True):
+    """The body of a POST to a URL that the machines of a run no longer list."""
+
+    published: CommitRecord
+    coordinator_urls: tuple[str, ...]  # those that the machine lists now
 
 
 # What the training thread does. "peers", "publication" and "pages" are what it waits for.

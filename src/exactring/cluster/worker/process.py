@@ -21,6 +21,7 @@ from exactring.cluster.worker.engine import delete_caches
 from exactring.cluster.worker.health import HealthMeter
 from exactring.cluster.worker.leader.connection import Receive, maintain_connection
 from exactring.cluster.worker.leader.departure import Departure
+from exactring.cluster.worker.leader.former_coordinators import notify_former_coordinators
 from exactring.cluster.worker.leader.link_reports import LinkReportFilter
 from exactring.cluster.worker.leader.machine_requests import (
     answer_request,
@@ -122,6 +123,7 @@ class _WorkerProcess:
             self._report_listing_changes(),
             self._maintain_run_summary(),
             self._wait_for_job_end(),
+            notify_former_coordinators(self._resources),
         )
         departure = asyncio.create_task(self._wait_for_exit())
         tasks = [departure, *map(asyncio.create_task, (connection, *timers))]
@@ -212,6 +214,7 @@ class _WorkerProcess:
             ring_size=len(generation.plan.members) if generation else 0,
             running=generation.describe() if generation else None,
             coordinator_urls=settings.coordinator_urls if lists_urls else (),
+            former_urls=() if settings.worker_index else self._training.peer_registry.former_urls,
         )
 
     def _open_session(self, send: Send) -> Receive:

@@ -71,6 +71,7 @@ class PeerList(Struct, frozen=True):
     coordinator_urls: tuple[str, ...] = ()  # of this machine, when a leader last sent a list
     former_machines: tuple[MachineId, ...] = ()  # its peers under earlier coordinator_urls
     job_space: JobSpace | None = None  # as in the leader's Peers
+    former_urls: tuple[str, ...] = ()  # earlier coordinator_urls, the latest last
 
 
 class MachineRecord(Struct, frozen=True, kw_only=True):

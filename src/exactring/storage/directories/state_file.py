@@ -11,6 +11,7 @@ from exactring.storage.commit_record import CommitRecord, Membership, RestoreMar
 from exactring.storage.directories.blobs import Blob, DamagedHistoryError
 from exactring.storage.directories.restore_markers import create_marker, delete_markers, is_restored
 from exactring.storage.directories.run_paths import DIRECTORY_VERSION
+from exactring.system.clock_marks import ClockMark
 from exactring.system.decoding import DECODE_ERRORS
 from exactring.system.files import sync_directory, write_durably
 
@@ -26,6 +27,7 @@ class HistoryState(msgspec.Struct, frozen=True, kw_only=True):
     job: Blob | None = None
     ledger: Blob | None = None
     marker: RestoreMarker | None = None
+    stop: tuple[float, ClockMark] | None = None  # a record's stopped_at_unix_s, and that moment
 
 
 class _Envelope(msgspec.Struct, frozen=True):

@@ -8,7 +8,13 @@ from exactring.cluster.consensus import other_stores, quorum, skipped_voters
 from exactring.cluster.control.commit.publisher import Publisher
 from exactring.cluster.control.roster import Machine
 from exactring.cluster.control.term_state import TermState
-from exactring.storage.commit_record import CommitRecord, Coordination, MachineId, Membership
+from exactring.storage.commit_record import (
+    CommitRecord,
+    Coordination,
+    MachineId,
+    Membership,
+    merge_former_urls,
+)
 
 
 class AbsentVoters:
@@ -28,7 +34,10 @@ class AbsentVoters:
         self._evidence.release_backup_history()
         if publisher.latest is None:
             return
-        coordination = self._update_coordination(publisher, record := publisher.latest.record)
+        record, workers = publisher.latest.record, self._roster.workers.values()
+        former_urls = merge_former_urls(*(url for w in workers for url in w.hello.former_urls))
+        coordination = self._update_coordination(publisher, record, former_urls)
+        self._evidence.former_urls = coordination.former_urls
         is_edit = all(item.job_hashes != record.job_hashes for item in decision.published)
         needs_record = decision.needs_voter_record or (is_edit and coordination.checks_backup)
         if needs_record or decision.unconfirmed:
@@ -55,7 +64,9 @@ class AbsentVoters:
         if publisher.latest.record.unconfirmed:
             self._confirm_voters(publisher, publisher.latest.record)
 
-    def _update_coordination(self, publisher: Publisher, record: CommitRecord) -> Coordination:
+    def _update_coordination(
+        self, publisher: Publisher, record: CommitRecord, former_urls: Collection[str] = ()
+    ) -> Coordination:
         own, decision = self._context.term.coordination, self._discovery.decision
         earlier, job_hash = record.coordination, None
         if record.unconfirmed:
@@ -74,6 +85,7 @@ class AbsentVoters:
             has_retire_after=own.has_retire_after or earlier.has_retire_after,
             has_earlier_store=is_takeover or earlier.has_earlier_store,
             urls=tuple(sorted(self._evidence.coordinator_urls)),
+            former_urls=merge_former_urls(*earlier.former_urls, *former_urls),
             replaced_run_ids=replaced,
             confirmed_job_hash=job_hash,
         )

@@ -125,6 +125,8 @@ class Discovery:
 
     def _add_evidence(self, state: MachineState) -> None:
         context, origin_step = self._context, self._context.origin_step
+        if state.record:
+            context.record_stop_age(state.record.stopped_at_unix_s, state.stop_age_s)
         if self.head is None:
             self._evidence.listed_runs = self._list_continuable_runs()
         for record in filter(None, (state.published, state.retiring_record, state.record)):

@@ -436,7 +436,9 @@ class Publisher:
             job = None if has_job else proposal.job
             if job is not None:
                 self.check_job()
-            commit = protocol.Commit(proposal.record, self._context.term.leader_id, job, manifests)
+            age_s = self._context.find_stop_age_s(proposal.record.stopped_at_unix_s)
+            leader_id = self._context.term.leader_id
+            commit = protocol.Commit(proposal.record, leader_id, job, manifests, age_s)
             first_step = find_first_missing_step(stored, proposal.entries)
             self._roster.request(machine, commit, proposal.entries[first_step:])
 
