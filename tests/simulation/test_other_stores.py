@@ -238,7 +238,8 @@ def lead_without_witness(witness, retire_after_s):
 @pytest.mark.parametrize("retire_after_s", [RETIRE_AFTER_S, None])
 def test_step_does_not_move_back_after_a_term_without_the_witness(witness, retire_after_s):
     world, names, restart_first_coordinator = lead_without_witness(witness, retire_after_s)
-    assert read_saved_step(world) is None
+    is_withheld = bool(retire_after_s) or witness != "former-store"
+    assert (read_saved_step(world) is None) == is_withheld
     replace_machines(world, names, keeps_names=not retire_after_s)
     restart_first_coordinator()
     finish_job(world, world.published.record.run_id)
@@ -259,7 +260,10 @@ def test_leader_without_the_witness_shows_steps_after_a_restart_or_retire(witnes
     wait_for_read(world, LONG_STEP_COUNT)
 
 
-@pytest.mark.parametrize("witness", ["former-backup", "former-store", "former-output"])
+@pytest.mark.parametrize(
+    "witness",
+    ["former-backup", "former-output", pytest.param("former-store", marks=WITHOUT_WITNESS)],
+)
 def test_leader_without_the_witness_shows_no_step_after_the_earlier_store_has_finished(witness):
     world, names, restart_first_coordinator = lead_without_witness(witness, None)
     store, run_id = copy_store(world), world.published.record.run_id
@@ -276,7 +280,7 @@ def test_leader_without_the_witness_shows_no_step_after_the_earlier_store_has_fi
     assert read_saved_step(world) is None
 
 
-@pytest.mark.parametrize("witness", ["former-backup", "former-store", "former-output"])
+@pytest.mark.parametrize("witness", ["former-backup", "former-output"])
 def test_leader_without_the_witness_finishes_a_run_without_retire_after(witness):
     world, _, _ = lead_without_witness(witness, None)
     assert get_status(world).missing_machines == (witness,)
@@ -284,8 +288,8 @@ def test_leader_without_the_witness_finishes_a_run_without_retire_after(witness)
 
 
 def test_retire_needs_no_option_for_a_witness_that_was_never_a_proof():
-    world, _, _ = lead_without_witness("former-store", None)
-    assert world.coordinators["coordinator-0"].retire_machines(["former-store"])
+    world, _, _ = lead_without_witness("former-backup", None)
+    assert world.coordinators["coordinator-0"].retire_machines(["former-backup"])
     run_for(world, 3)
     assert 0 < read_saved_step(world) < LONG_STEP_COUNT
 

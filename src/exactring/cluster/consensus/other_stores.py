@@ -63,16 +63,20 @@ def find_missing_witnesses(
     """Return the witnesses that records oblige their next leader to use, and that it lacks."""
     missing: dict[MachineId, bool] = {}  # whether this leader withholds the last step too
     for coordination in (record.coordination for record in records):
-        named = [witness for witness in list_witnesses(coordination) if witness.name != STORE_NAME]
+        sufficient, proving = list_witnesses(coordination), _list_proving_witnesses(coordination)
+        named = [witness for witness in sufficient if witness.name != STORE_NAME]
         if named and (coordination.checks_backup or lacks_proof):
-            is_required = True  # another leader may finish the job there, or look for its end
+            # Another leader may finish the job there, or look for its end.
+            sufficient, is_required = named, True
+        elif is_takeover and proving and coordination.has_retire_after:
+            named, sufficient, is_required = proving, proving, True
         elif is_takeover:
-            proving = _list_proving_witnesses(coordination)
-            # Without proof, the earlier store shows only the last step, and so does this leader.
-            named, is_required = proving or named, bool(proving) and coordination.has_retire_after
+            # Without proof, the earlier store shows only the last step, and so may this leader.
+            # A store is not named: the fault model requires an answer from its replacement.
+            is_required = False
         else:
             continue
-        if named and not any(witness in witnesses for witness in named):
+        if named and not any(witness in witnesses for witness in sufficient):
             missing[named[0]] = is_required or missing.get(named[0], False)
     return tuple(UnconfirmedVoters(order, (key,), 1, missing[key]) for key in sorted(missing))
 
