@@ -228,6 +228,17 @@ def test_repeated_command_exits_after_the_machines_of_its_finished_job(tmp_path,
     weeks.run_week(job, "run", *options)
 
 
+@pytest.mark.parametrize("case", ["standby", "until_step"])
+def test_repeated_command_exits_after_another_kind_of_end(tmp_path, weeks, case):
+    job, options = write_job_file(tmp_path / "job.toml"), ("--failure-timeout", 2)
+    store = "--store", f"sqlite://{tmp_path / 'store.sqlite'}"
+    options += store if case == "standby" else ("--until-step", 5)
+    machines = weeks.start_machines("--exit-when-done")
+    weeks.run_week(job, "run", *options)
+    assert [machine.wait(TIMEOUT_S) for machine in machines] == [0, 0]
+    weeks.run_week(job, "standby" if case == "standby" else "run", *options)
+
+
 def test_repeated_command_on_a_shared_store_reports_an_incomplete_backup(tmp_path, weeks):
     job, backup = write_job_file(tmp_path / "job.toml"), tmp_path / "backup"
     options = "--backup", backup, "--output", tmp_path / "bundle", "--failure-timeout", 2

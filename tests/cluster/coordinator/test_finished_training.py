@@ -8,7 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 from exactring.cluster.coordinator.finished_outputs import FinishedOutputs
-from exactring.cluster.coordinator.finished_training import _read_outcome
+from exactring.cluster.coordinator.finished_training import _Head, _read_outcome
 from exactring.cluster.settings import CoordinatorSettings, RunOptions, RunSettings
 from exactring.cluster.validation_log import encode_result
 from exactring.errors import IncompleteCopyError
@@ -27,7 +27,8 @@ def read_outcome(directory, idle_s=0, events=b"", rows_hash="rows", **fields):
         run=run, run_directory=directory, host="", port=0, hash_validation_rows=lambda: rows_hash
     )
     idle_since_s = time.monotonic() - idle_s
-    return _read_outcome(settings, FinishedOutputs(settings), history, events, idle_since_s)
+    head = _Head(history.record, history.entries, history.entries[-1])
+    return _read_outcome(settings, FinishedOutputs(settings), head, events, idle_since_s)
 
 
 def test_job_without_other_outputs_has_ended(tmp_path):

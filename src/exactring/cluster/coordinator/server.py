@@ -184,7 +184,7 @@ async def _serve_requests(
             earlier_end = (
                 wait_for_finished_replay(settings, candidate, storage, event_log)
                 if settings.run.replay_id
-                else wait_for_finished_training(settings, candidate, event_log)
+                else wait_for_finished_training(settings, candidate, storage, event_log)
             )
             tasks.append(asyncio.create_task(earlier_end))
         if settings.run.validation_inputs:

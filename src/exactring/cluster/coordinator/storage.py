@@ -156,6 +156,11 @@ class CoordinatorStorage:
             return False
         return True
 
+    async def read_outcome(self) -> Status | None:
+        """Return the last final status that any leader has written."""
+        outcome: _Outcome | None = await self._read_value(OUTCOME_KEY, _Outcome)
+        return outcome.status if outcome else None
+
     async def wait_for_outcome(self, is_leading: Callable[[], bool]) -> Status:
         """Return the next final status that a leader writes; an earlier run's is ignored.
 
