@@ -44,27 +44,36 @@ A record announces what its store may later do alone (`Coordination`), and whoev
 | A running machine that has not reconnected yet | Reads wait for the longest delay between a worker's attempts, which no longer grows with T. |
 | The bundle at `--output`, while L runs | L looks for it twice a second after a takeover, and exits. |
 | The coordinator's copy of the history; a refusal that a retired machine has stored | Already used. |
+| Machines that were restarted with another `--coordinator` | They [tell their former URLs](bugs/moved-workers-look-lost.md), and their leader asks those. |
+| The storage that has `--output` | It has the [voter records](bugs/output-hides-another-leaders-edit.md) of a run without a backup. |
 | The peers' lists, and the count of machines | Not used. They name machines that may be lost for good, so waiting for them fails the legal history of each pair. A running one connects by itself. |
 
 ## What each wait costs
 
-None was timed; each lasts as long as its cause.
+The times are from `term_started` to the first answered step, for two machines and T = 5 s on one host with a load of about 80 on 32 cores. Each range is of five starts. The other waits last as long as their cause.
 
 | Situation | Before | Now |
 |---|---|---|
-| Reads and a new run in the first 1.25 s of a term with the default or an empty store | Answered | Wait |
-| A takeover or a new run, while a listed coordinator is silent | Goes on | Waits 2 s, up to three times |
-| Each round of reads after a takeover, with `--retire-after` and `--backup` | Nothing | One request to the backup. `saved_step` is null if it takes over 0.7 s, and an edit waits for it |
+| Reads and a new run in the first 1.25 s of a term with the default or an empty store | Answered | Wait: 1.26 to 1.30 s, and 1.9 s for one new run |
+| A takeover or a new run, while a listed coordinator is silent | Goes on | Waits 2 s, up to three times: 4.26 to 4.32 s, and 6.6 s for one new run |
+| A restart, while a listed coordinator is silent | The head is found after 0.07 to 1.85 s | After 0.05 to 0.10 s |
+| Each round of reads after a takeover, with `--retire-after` and `--backup` or `--output` | Nothing | One request: with a local backup, the median of 100 reads rose from 2.2 to 4.9 ms, and in a second run from 3.2 to 18.3 ms. `saved_step` is null if it takes over 0.7 s, and an edit waits for it |
+| A takeover or a retirement without a backup, while `--output` is down | A retirement publishes | Pauses until it is up |
+| The start of a term while `--output` does not answer | Goes on | Waits at most 2 s, as for a backup |
 | A takeover without the `--backup` and `--store` of a run with `--retire-after` | Publishes | Trains, and withholds until a restart with the option, or `retire` |
+| A takeover with another store, without the `--backup` of any other run, or the `--output` of one that had none | Publishes | Likewise, but finishes the job |
 | Most voters' disks are replaced at once, with `--store` or `--backup` but without `--retire-after` | Publishes | Withholds until `retire` or the last step, as with the default store |
 | The last step without proof, with no backup, the default store and several listed coordinators; or with an edit | Finishes | Pauses until `retire` |
 
 ## What remains
 
-All of it needs a run of which some coordinator has no `--backup`. The argument holds for a run that also has no shared `--output`; see the end. A leader decides on the messages that it receives, and on its own memory and disk. In each pair these are the same, byte for byte, up to random ids.
+A leader decides on the messages that it receives, and on its own memory and disk. In each pair below these are the same, byte for byte, up to random ids.
 The first history is one that the manual promises to survive with an answer. In the second, the same answer moves the step back.
 
+All of them need a run without a witness: no `--backup`, and no `--output` in a shared and writable directory. A coordinator that lacks the one that its record names withholds, so leaving it out makes no further case. [Three pairs](#with-a-witness) remain with a witness.
+
 In every second history, the machines and coordinators that know later steps are down or cut off until that answer. A timeout does not help, because they stay away for longer, and in the first history they do not exist or never return.
+That includes a running worker that still waits for a silent host: its connection lasts until the heartbeats are missed, its attempt for up to 4T, and its resolver may keep the old address for longer. No bound on that delay exists for the leader to wait out.
 Nothing can be left behind for the purpose either: what the later leader could write to is exactly what is lost, restored or away. Each process that was away from it has the same memory in both histories, and each that was with it is away now.
 
 | Case | Legal history | The other |
@@ -85,15 +94,45 @@ The last case has two leaders, each of which must answer in a history that it ca
 
 No message passes between the two sides in 3, so no protocol is safe in 3 and answers in both 1 and 2.
 
-## The review, and the fixes left to try
+The same holds if F has a `--store` but no `--retire-after`. In 1, its machines return with empty disks under their names. In 2, its store is lost for good, and L has a replacement at another URL. In 3, F's store is down whenever L runs.
 
-An independent reviewer tried to refute this. The pairs and the three histories hold as arguments. But the code did not meet their premise in three ways, which are [fixed](bugs/new-gaps-between-stores.md), and the claim was too wide.
-These parts of the known issues are *not* proved unfixable:
+### With a witness
 
-| Part | Fix left to try | Why it was not built |
+| Case | Legal history | The other | Why the witness does not help |
+|---|---|---|---|
+| A new run, with `--output` and no backup (KB4) | The store and all machines are lost at step 74. The scheduler repeats the command on empty ones, and the unattended job must finish, which only a new run can. | The store is lost, and the machines are only down. | It has the same records in both, and no ledger or checkpoint. |
+| A snapshot of the store, while the witness is down or was down at an ordinary change of voters (KB1, KB3) | The crash of those rows above, during an outage of the witness. A restart needs no backup. | The restore of those rows, during the same outage. | It answers in neither, or has the same last record in both. |
+| An operator's `retire former-backup`, `former-store` or `former-output` | That location is gone for good. | A coordinator still uses it. | This leader cannot reach it in either. |
+
+A coordinator with an empty store at a former URL also hears the notices of a run that it does not know, and begins a new one. In the legal history, the operator has moved one cluster away from that address, and given it to a second cluster of the same job, which may have a run of its own. In the other, the operator meant the same cluster. Only the intent differs.
+
+### A stop
+
+A stop binds a coordinator B that was running, and must not bind one that started later. Suppose that B could hear neither the store nor the leader, and that the voters reboot before B hears them.
+
+1. The stop precedes B's start by an hour, and the voters' clocks are right.
+2. The stop follows B's start, and the voters boot with clocks that are an hour ahead.
+
+The stored times and the clocks' readings are the same. No counter survives a reboot, and no message has passed between B and anyone who knew of the stop. A suspended voter whose clocks stand still gives the converse.
+
+## The review, and the fixes that followed
+
+An independent reviewer tried to refute the first version. The pairs and the three histories hold as arguments. But the code did not meet their premise in three ways, which are [fixed](bugs/new-gaps-between-stores.md), and five parts were not proved. All five are now built.
+
+| Part | Built | Rejected |
 |---|---|---|
-| Every case, if all coordinators share an `--output` | Use a voter record in or beside it as the backup is used. We had claimed that nothing can be written there. | In it, `--output` would no longer be empty or a bundle. Beside it, a job would need a permission that it does not need today. |
-| A finish without proof and without `--retire-after`, after most disks were replaced under their names | F pauses until `retire`; or L withholds if the record names a backup or store that it lacks. | A choice: 0.2.0 continues in both legal histories without an operator. |
-| Running workers that list a silent second coordinator, on which each attempt blocks for up to 4T. A later test showed steps 600, 100 and 600 | Try each URL on its own schedule. | It was found too late to change the dialer safely. |
-| Workers that were restarted with another `--coordinator`, and the same fixed port | Ask them at their last addresses. | Records have no addresses. |
-| Clocks decide whether an undelivered `stop` binds | A voter stores its own clock with the stop, and reports the age, which the coordinator compares with its uptime. | No time. |
+| Every case, if all coordinators share an `--output` | [Voter records beside it](bugs/output-hides-another-leaders-edit.md) | Records in it. We tried one: 0.2.0 then refuses the directory as not empty, and a write that arrives after another leader's bundle makes `verify` fail. Counting them as proof: the directory may be local or unwritable. |
+| A finish without proof and without `--retire-after` | [L withholds](bugs/takeover-without-witness-answers-after-end.md) if it lacks the backup or output of its record, and still finishes | F pauses until `retire`: a job whose pods return with empty disks would need an operator, where 0.2.0 finished. L withholds for a former store too: built, and removed when the independent test of a lost etcd failed, which replaces it under another name and expects the step. L asks the former store: it would send the etcd password to addresses that the operator has withdrawn. |
+| A silent listed coordinator | [Each URL has its own schedule](bugs/silent-coordinator-blocks-workers.md) | All URLs at once: two coordinators with private stores would split the workers at random. |
+| Workers that were restarted with another `--coordinator` | [They tell the former URLs](bugs/moved-workers-look-lost.md) | Asking them at their last addresses: it needs fixed ports, and finds no machine that has joined since. |
+| Clocks decide whether an undelivered `stop` binds | [Its age](bugs/KB46-stop-and-second-store.md) | |
+
+The review also left five leads.
+
+| Lead | Result |
+|---|---|
+| A relayed stop checks only the settings hash | True: it stopped another run of the same job. It now names its run. |
+| `--store` is compared as a raw string | True: another order of the endpoints made a takeover withhold, and two relative SQLite paths could look equal. Records now have one spelling. |
+| Listed URLs never expire | Kept, because the store of a coordinator that nobody lists any more may still be used. But once a record had 32, a new one was dropped; it now displaces one that no worker lists. |
+| The model check sets `machine_count` to 0 | Only the rule for a finished job with two voters reads it. That rule needs a published record of the last step, which no record can follow. |
+| The simulator's wait is not 1.25 s | It is T/4, which is the product's at the default T, and its workers' delays scale with T too. @E@ |

@@ -6,7 +6,7 @@
 
 **Fix.** With `--exit-when-done` and no worker for 2T, a directory that has published this job's end or overflow reports it. The wait for a worker pauses between terms.
 
-The first version also did so with `--backup` or `--validate`. A third test showed that it then took a manifest for a complete backup, and the results of other rows for its own. With either option it waits for the workers again, which is a known issue.
+The first version also did so with `--backup` or `--validate`. A third test showed that it then took a manifest for a complete backup, and the results of other rows for its own. Both are now [checked by content](repeated-command-waits-for-outputs.md).
 
 **Tests.** `tests/cluster/coordinator/test_finished_training.py`, `test_repeated_command_exits_after_the_machines_of_its_finished_job`, `test_repeated_command_on_a_shared_store_reports_an_incomplete_backup`.
 

@@ -10,6 +10,6 @@
 
 A later independent test found the same pause after a mismatch. An overflow is in the record, so it ends the repetition too. A mismatch is not, because other machines may compute that step correctly; it is taken from the directory's result, if that is of this bundle and of the stored step.
 
-With `--validate`, a repetition printed the earlier best step also for other rows (found by reading, in the last independent test of the core). It now waits for its machines, also if the rows are the same.
+With `--validate`, a repetition printed the earlier best step also for other rows (found by reading, in the last independent test of the core). It now [compares the rows](repeated-command-waits-for-outputs.md).
 
 **Test.** `test_a_ring_replay_is_repeated_after_its_machines_have_exited` and `test_a_ring_replay_repeats_its_mismatch_after_its_machines_have_exited`.
