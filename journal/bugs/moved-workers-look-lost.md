@@ -8,4 +8,4 @@
 
 **Tests.** `test_leader_does_not_finish_while_its_voters_wait_at_another_url`, `test_leader_asks_the_former_url_of_its_machines_for_the_end`, `test_notice_counts_only_with_a_later_record_of_a_known_run`.
 
-**Cost.** Each machine reads its record once a second. After a move, each of at most four former URLs gets up to 16 requests a second until the run ends. No decision waits for them.
+**Cost.** Each machine reads its record once a second. After a move, each of at most four former URLs gets up to 16 requests a second until the run ends. A process's first reads wait for one attempt at each, at most 2 s.

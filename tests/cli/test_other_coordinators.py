@@ -186,10 +186,7 @@ def test_stop_binds_a_coordinator_that_no_relay_reaches_by_its_age(tmp_path, sit
     run_command("stop", site.urls[0])
     kill_processes([first, *machines])
     site.start_machines("ab", 1)
-    status = wait_for_status(
-        site.urls[1], lambda s: s.saved_step and s.state in ("stopped", "running")
-    )
-    assert status.state == "stopped"
+    assert wait_for_status(site.urls[1], lambda s: s.saved_step and s.state == "stopped")
 
 
 def test_resume_does_not_replace_a_run_that_another_coordinator_leads(tmp_path, site):

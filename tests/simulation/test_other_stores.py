@@ -461,6 +461,15 @@ def test_url_that_a_worker_lists_displaces_one_that_only_records_have():
     assert len(evidence.coordinator_urls) == MAX_COORDINATOR_URL_COUNT
 
 
+def test_reads_wait_for_the_first_attempt_at_a_former_url():
+    world, _ = create_trained_world()
+    evidence = world.coordinators["coordinator-0"]._evidence
+    evidence.former_urls = ("url",)
+    assert read_saved_step(world) is None
+    evidence.asked_former_urls.add("url")
+    assert read_saved_step(world)
+
+
 def test_notice_counts_only_with_a_later_record_of_a_known_run():
     world, _ = create_trained_world()
     evidence, record = RunEvidence(), world.published.record

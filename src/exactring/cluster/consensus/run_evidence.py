@@ -81,7 +81,11 @@ class RunEvidence:
         self.coordinator_urls: set[str] = set()  # they may include this coordinator's own
         self._listed_urls: set[str] = set()  # by the workers that have connected to this process
         self.unread_urls: set[str] = set()  # no attempt has ended since the last request
-        self.former_urls: tuple[str, ...] = ()  # of the run's record; no decision waits for them
+        self.former_urls: tuple[str, ...] = ()  # of the run's record
+        self.asked_former_urls: set[str] = set()  # an attempt has ended
+        self.checked_former_urls: set[str] = (
+            set()
+        )  # a leader has seen the result; reads wait for it
         self.stop_times_s: dict[float, float] = {}  # by at_unix_s, in the time of Context.now_s
         self.relayed_stop: RelayedStop | None = None
         self._coordinators = _RecordSet()

@@ -54,12 +54,14 @@ class OtherCoordinators:
 
     async def read_former_urls(self) -> NoReturn:
         """A leader there may have finished the job while the machines were down."""
-        evidence, read_urls, due_at_s = self._evidence, set[str](), 0.0
+        evidence, due_at_s = self._evidence, 0.0
         while True:
             await asyncio.sleep(TICK_INTERVAL_S)
-            if (urls := set(evidence.former_urls)) != read_urls or time.monotonic() >= due_at_s:
+            urls = set(evidence.former_urls)
+            if not urls <= evidence.asked_former_urls or time.monotonic() >= due_at_s:
                 await asyncio.gather(*map(self._read_former_url, urls - {self._own_url}))
-                read_urls, due_at_s = urls, time.monotonic() + self._run.options.failure_timeout_s
+                evidence.asked_former_urls |= urls
+                due_at_s = time.monotonic() + self._run.options.failure_timeout_s
 
     async def _read_former_url(self, url: str) -> None:
         with suppress(TimeoutError, *DECODE_ERRORS):

@@ -54,6 +54,7 @@ class AbsentVoters:
     def advance_voters(self, publisher: Publisher) -> None:
         if publisher.latest is None or publisher.backup_fence.resign_if_replaced():
             return
+        self._evidence.checked_former_urls |= self._evidence.asked_former_urls
         if publisher.published:
             publisher.backup_fence.record_voters(publisher.published.record)
         if publisher.missing_machines:

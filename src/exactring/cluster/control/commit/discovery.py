@@ -64,6 +64,7 @@ class Discovery:
         self._settings_hash = context.run.hash_settings()
         for record in self._own_records:
             term.evidence.add_coordinator_urls(record.coordination.urls)
+            term.evidence.former_urls = term.evidence.former_urls or record.coordination.former_urls
             term.evidence.add_record(record, is_published=True)
         known = self._own_records or term.evidence.list_publications()
         self.run_id = known[0].run_id if known else None

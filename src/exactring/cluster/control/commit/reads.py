@@ -73,7 +73,11 @@ class ReadConfirmer:
         checks_backup = published is not None and published.coordination.checks_backup
         needs_check = checks_backup or not context.term.is_exclusive
         has_lease = not needs_check or self._is_store_checked
-        is_confirmed = has_lease and self._is_quorum(memberships, self._confirmed_by)
+        is_confirmed = (
+            has_lease
+            and self._has_asked_former_urls()
+            and self._is_quorum(memberships, self._confirmed_by)
+        )
         while is_confirmed and reads and reads[0].round_number <= self._round_number:
             context.actions.append(AnswerRead(reads.popleft().request_id, True))
         members = itertools.chain(*memberships)
@@ -93,6 +97,10 @@ class ReadConfirmer:
         if needs_store and self._store_round_number is None:
             self._store_round_number = self._round_number
             context.actions.append(CheckLease())
+
+    def _has_asked_former_urls(self) -> bool:
+        evidence = self._context.term.evidence
+        return evidence.checked_former_urls.issuperset(evidence.former_urls)
 
     def _is_quorum(
         self, memberships: tuple[Membership, ...], machines: Collection[MachineId]
