@@ -21,6 +21,7 @@ from exactring.audit.rebuild import rebuild_dataset
 from exactring.audit.verify import verify_bundle
 from exactring.datasets.package import Package
 from exactring.datasets.stored_distributions import StoredDistributions
+from exactring.datasets.stored_notation import StoredNotation
 from exactring.datasets.stored_schema import StoredSchema, encode_schema
 from exactring.errors import InputError, MismatchError
 from exactring.ingest.options import ColumnFilter, Dialect
@@ -36,13 +37,18 @@ DOCUMENT_TYPES = {
     "lineage.json": Lineage,
     "preprocessing/package.json": Package,
     "preprocessing/schema.json": StoredSchema,
+    "preprocessing/notation.json": StoredNotation,
     "preprocessing/distributions.json": StoredDistributions,
 }
 SIGNING_KEY = Ed25519PrivateKey.from_private_bytes(bytes(32))
 SHARD_COUNT = 4
+# By dataset format, the last reader that a release wrote it with. Format 1 has no lineage.
+READER_VERSIONS = {2: 3, 3: 4, 4: Dialect().reader_version}
 REMOVED = object()
 # Removing a field that has its default changes nothing.
-DEFAULTS = vars(Dialect()) | json.loads(encode_schema(StoredSchema())) | {"format_version": 4}
+DEFAULTS = vars(Dialect()) | json.loads(encode_schema(StoredSchema()))
+# Another text than a decimal mark would already fail to decode.
+MARKS = {"decimal_mark": ".", "missing_value_mark": ".", "column_decimal_marks": {"income": "."}}
 
 
 def build_source_rows(number):
@@ -51,25 +57,39 @@ def build_source_rows(number):
     return build_rows(number).append_column("opened", [dates]).append_column("state", [states])
 
 
+@pytest.fixture(scope="module", params=READER_VERSIONS, ids="format-{}".format)
+def format_version(request):
+    return request.param
+
+
+def build_versioned_bundle(format_version, *arguments, **options):
+    dialect = Dialect(reader_version=READER_VERSIONS[format_version])
+    return build_bundle(*arguments, dialect=dialect, format_version=format_version, **options)
+
+
 @pytest.fixture(scope="module")
-def cold_start(tmp_path_factory):
+def cold_start(tmp_path_factory, format_version):
     """A bundle, and its inputs: a file and a table, with each kind of exclusion."""
     directory = tmp_path_factory.mktemp("cold")
     inputs = [write_rows(directory / "loans.csv", build_source_rows(0)), directory / "table"]
-    write_deltalake(inputs[1], build_source_rows(1))
+    if format_version > 3:
+        write_deltalake(inputs[1], build_source_rows(1))
+    else:
+        write_rows(inputs[1] / "more.csv", build_source_rows(1))
     filters = [exclude_values("id", "L5", "L45"), ColumnFilter(column="income", minimum="850")]
     job_text = f'{JOB}[[data.exclusions]]\ncolumn = "id"\nvalues = ["L7"]\n'
     options = {"keys": ["id"], "excluded_filters": filters, "excluded_rows": [(9, 12)]}
-    return build_bundle(directory, inputs, job_text, **options), inputs
+    return build_versioned_bundle(format_version, directory, inputs, job_text, **options), inputs
 
 
 @pytest.fixture(scope="module")
-def warm_start(tmp_path_factory, cold_start):
+def warm_start(tmp_path_factory, cold_start, format_version):
     directory, parent = tmp_path_factory.mktemp("warm"), cold_start[0]
     rows = pa.concat_tables(map(build_source_rows, range(3)))
     source = write_rows(directory / "month=2024-03/loans.csv", rows).parent
     job_text = f'{JOB}model.warm_start = "{parent}"\n'
-    return build_bundle(directory, source, job_text, preprocessing=parent, ignore=[]), source
+    options = {"preprocessing": parent, "ignore": []}
+    return build_versioned_bundle(format_version, directory, source, job_text, **options), source
 
 
 def list_values(field_type):
@@ -98,13 +118,16 @@ def list_changes(value, field_type, keys=(), default=None):
         field_type = next(x for x in field_type.types if not isinstance(x, inspect.NoneType))
     if keys and value not in (None, [], {}) and value != default:
         yield keys, REMOVED
-    if isinstance(value, dict):
+    if len(keys) == 1 and keys[0] in MARKS and not value:
+        yield keys, MARKS[keys[0]]
+    elif isinstance(value, dict):
         types = {field.encode_name: field.type for field in getattr(field_type, "fields", ())}
         for name, item in value.items():
             item_type = types.get(name, getattr(field_type, "value_type", None))
             yield from list_changes(item, item_type, (*keys, name), DEFAULTS.get(name))
         for name in sorted(types.keys() - value.keys()):
-            yield (*keys, name), next(list_values(types[name]))
+            added = next(list_values(types[name]))
+            yield (*keys, name), {"earliest_year": 1950} if name == "date_rules" else added
         if isinstance(field_type, inspect.DictType) and keys[-1] != "date_orders":
             yield (*keys, "income2"), next(iter(value.values()), "income")
     elif isinstance(value, list):
@@ -147,27 +170,33 @@ def audit_bundle(bundle, inputs, output_directory):
         return "fails"
 
 
-def read_unproved_fields(is_warm_start):
+def read_unproved_fields(is_warm_start, format_version):
     """Return for each field of the manual's table the results that the audit may have."""
     section, results = MANUAL_PATH.read_text().partition("## What is not proved")[2], {}
+    if format_version > 3:
+        section = section.partition("### Dataset formats 2 and 3")[0]
     for name, fields, reason in re.findall(
         r"^\| `(\w+\.json)` \|(.*?)\| (.*)", section, re.MULTILINE
     ):
         if is_warm_start or not reason.startswith("With `--preprocessing`"):
             allowed = {"warns"} if reason.startswith("A warning") else {"warns", "passes"}
-            results |= {f"{name}:{field}.": allowed for field in re.findall("`(.*?)`", fields)}
+            for field in re.findall("`(.*?)`", fields):
+                results.setdefault(f"{name}:{field}.", set()).update(allowed)
     return results
 
 
 @pytest.mark.slow
 @pytest.mark.parametrize("shard_index", range(SHARD_COUNT))
 @pytest.mark.parametrize("start", ["cold_start", "warm_start"])
-def test_each_forged_field_fails_the_audit_or_is_listed(request, tmp_path, start, shard_index):
+def test_each_forged_field_fails_the_audit_or_is_listed(
+    request, tmp_path, format_version, start, shard_index
+):
     original, inputs = request.getfixturevalue(start)
-    unproved = read_unproved_fields(start == "warm_start")
+    unproved = read_unproved_fields(start == "warm_start", format_version)
     changes = [
         (name, *change)
         for name, document_type in DOCUMENT_TYPES.items()
+        if (original / name).exists()
         for change in list_changes(
             json.loads((original / name).read_text()), inspect.type_info(document_type)
         )
@@ -181,6 +210,10 @@ def test_each_forged_field_fails_the_audit_or_is_listed(request, tmp_path, start
         )
         for name, keys, value in changes
     }
+    # The manifest has the format too. The manual's text names the other two.
+    optional_fields = ["lineage.json:dataset.options.format_version."]
+    optional_fields += ["lineage.json:dataset.snapshots."]
+    optional_fields += ["distributions.json:values."] * (format_version == 2)
     unchanged, results = ("lineage.json", ("unknown",), 1), {}
     for change in unchanged, *[*by_field.values()][shard_index::SHARD_COUNT]:
         name, keys, value = change
@@ -190,7 +223,7 @@ def test_each_forged_field_fails_the_audit_or_is_listed(request, tmp_path, start
         allowed = {"fails"}.union(*(x for key, x in unproved.items() if field.startswith(key)))
         if change is unchanged:
             allowed = {"passes"}
-        elif field == "lineage.json:dataset.snapshots." and value is REMOVED:
+        elif field in optional_fields and value is REMOVED:
             allowed.add("passes")
         elif field == "lineage.json:dataset.sources.deleted_count.":  # like another hash
             allowed.add("warns")

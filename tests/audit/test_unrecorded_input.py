@@ -387,6 +387,28 @@ def test_a_record_that_was_excluded_by_its_label_may_be_redacted(tmp_path, forma
     assert rebuild_dataset(bundle, source, tmp_path / "rebuilt").unmatched_sources
 
 
+@pytest.mark.parametrize("format_version", [3, 4])
+@pytest.mark.parametrize("option", ["positive_labels", "label"])
+def test_a_positive_label_is_no_placeholder_whatever_the_options_say(
+    tmp_path, format_version, option
+):
+    """With --preprocessing, the options may omit the label and its positive values."""
+    rows = build_rows(0).set_column(3, "default", [["removed", "paid"] * 20])
+    source, filters = write_rows(tmp_path / "loans.csv", rows), [exclude_values("default", "")]
+    fields = {"positive_labels": ["removed"], "format_version": format_version}
+    options = build_options(keys=["id"], excluded_filters=filters, **fields)
+    api.prepare(source, parent := tmp_path / "parent", label=options)
+    fields |= {"preprocessing": parent, "ignore": [], "excluded_rows": [(0, 1)]}
+
+    def hide_exclusion(lineage):
+        lineage["dataset"]["options"] |= {"excluded_rows": [], option: []}
+        lineage["dataset"]["sources"][0]["is_substitute"] = True
+
+    edit_lineage(bundle := build_bundle(tmp_path, source, **fields), hide_exclusion)
+    with pytest.raises(MismatchError, match="excludes record 0 of"):
+        rebuild_dataset(bundle, source, tmp_path / "rebuilt")
+
+
 def test_a_row_without_any_of_several_targets_is_blank(tmp_path):
     rows = build_rows(0).append_column("prepaid", [[0, 1] * 20])
     source, filters = write_rows(tmp_path / "loans.csv", rows), [exclude_values("id", "L0")]

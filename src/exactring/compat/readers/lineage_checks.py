@@ -1,6 +1,6 @@
 """The claims of a lineage that `rebuild` checks on the rows, since no dataset hash implies them."""
 
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import replace
 from pathlib import Path
@@ -23,7 +23,7 @@ from exactring.compat.readers.original import IncludedRows
 from exactring.compat.readers.version_rules import (
     get_frozen_notation,
 )
-from exactring.datasets.manifest import ValueRules
+from exactring.datasets.manifest import Preprocessing, ValueRules
 from exactring.datasets.stored_exclusions import (
     VARIANT_KINDS,
     StoredExclusion,
@@ -67,13 +67,17 @@ class LineageChecker:
         point_range_columns: Collection[str],
         recorded_rows: Int64Array,
         readings: Mapping[str, ExclusionReading],
+        preprocessing: Preprocessing,
+        check_sidecars: Callable[[Path], None],
     ) -> None:
         """excluded has the records that `prepare` excluded, and skipped also those of the job.
 
         On unattributed_columns, any of exclusions may be the job's, not only its job_items. On
         point_range_columns, a stored value may have been applied as a range, without its variants.
-        recorded_rows has the merged ranges of --exclude-rows.
+        recorded_rows has the merged ranges of --exclude-rows. preprocessing is that of the bundle's
+        manifest. check_sidecars receives the directory of the rebuilt dataset.
         """
+        self._preprocessing, self._check_sidecars = preprocessing, check_sidecars
         self._pairing, self._options = pairing, options
         self._excluded, self._skipped, self._are_rows_deleted = excluded, skipped, are_rows_deleted
         self._items = [item for item in exclusions.items if item.kind != "unrecorded"]
@@ -185,8 +189,9 @@ class LineageChecker:
                     column = chunk.take_rows(rows).get_column(name, rules)
                     items = [item for item in self._items if item.column == name]
                     rows = rows[~match_in_other_notations(column, items, self._readings.get(name))]
-        label = normalize_name(self._options.get_first_target())
-        columns = BlankedColumns(self.column_names, label, self._options.positive_labels)
+        # The options may omit both, and are then completed from the manifest.
+        label, positive_labels = self._preprocessing.label, self._preprocessing.positive_labels
+        columns = BlankedColumns(self.column_names, label, positive_labels)
         if record := find_first_unselected(chunk, rows, start, rules, columns):
             self.unselected_records.add((record, chunk.source_name))
 
@@ -226,6 +231,7 @@ class LineageChecker:
         for record, source, is_identical in self._pairing:
             if source and not is_identical and source.name in altered_names:
                 raise build_unerased_error(source, record.sha256)
+        self._check_sidecars(directory)
 
     def check_cell_hashes(self, hashes: list[CellHashes]) -> None:
         """hashes has an item for each file of the pairing that was not deleted."""

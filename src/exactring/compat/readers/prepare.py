@@ -137,7 +137,8 @@ def prepare_dataset(
         fingerprint = compute_fingerprint(sources, (options, dialect, carried, reused, rebuilt))
         checkpoints = Checkpoints(root, [directory, root / _SPILL_NAME], fingerprint)
         names = None if stored is None else stored.preprocessing.list_feature_names()
-        notation = stored.notation if stored else original.notation if original else None
+        notation = stored.notation if stored else None
+        notation = (original.notation if original else None) or notation
         # Unlike keys, dates need not be read as the parent's were. Format 1 stores no notation.
         if notation is not None and format_version > 1:
             notation = replace(notation, follows_date_formats=dialect.reader_version > 3 or UNSET)

@@ -3,21 +3,25 @@
 import itertools
 from collections import Counter
 from collections.abc import Iterator
+from pathlib import Path
 from typing import get_args
 
 import msgspec
 
 from exactring.compat.readers.lineage_checks import LineageChecker
 from exactring.compat.readers.original import ExcludedRowForm, OriginalDataset
+from exactring.compat.readers.schema_conversion import convert_notation
 from exactring.datasets.manifest import Manifest
 from exactring.datasets.stored_exclusions import StoredExclusions, list_dataset_items
 from exactring.datasets.stored_lineage import DatasetLineage
-from exactring.datasets.stored_notation import StoredNotation, read_notation
+from exactring.datasets.stored_notation import NOTATION_NAME, StoredNotation, read_notation
+from exactring.datasets.stored_schema import StoredSchema
 from exactring.errors import MismatchError
 from exactring.ingest.options import Dialect, normalize_name
 from exactring.ingest.rebuild.blank_rows import UnselectedRecord
 from exactring.ingest.rebuild.claims import (
     Claims,
+    FalseLineageError,
     count_rows,
     describe_substitute,
     describe_unchecked_column,
@@ -31,6 +35,7 @@ from exactring.ingest.rebuild.exclusion_options import (
     decode_exclusion_options,
 )
 from exactring.ingest.rebuild.pairing import PairedSource, Pairing
+from exactring.ingest.rebuild.sidecars import compare_sidecars, compare_training_files
 
 # A lineage without these keys is from reader version 1, and each of its lines was a record.
 _UNVERSIONED_DIALECT = {"reader_version": 1, "footer_rows": 0}
@@ -57,6 +62,8 @@ class FrozenVerifier:
         notation: StoredNotation | None,
     ) -> None:
         self.claims, self._pairing = claims, pairing
+        self._sidecar_warnings: list[str] = []
+        self._package_omissions: list[str] = []
         # Before reader version 4 a bundle had no job_items, so its job may have any item on a key.
         self._unattributed_columns = {
             key.name
@@ -76,6 +83,8 @@ class FrozenVerifier:
             self._list_point_range_columns(),
             decode_exclusion_options(claims.lineage).merge_rows(),
             stored.exclusion_readings or {},
+            claims.manifest.preprocessing,
+            self._check_sidecars,
         )
         readings = stored.cell_readings or None, stored.exclusion_readings or None
         self.original = OriginalDataset(
@@ -100,7 +109,7 @@ class FrozenVerifier:
             describe_unrecorded_exclusion(item.record.name, row.record_index, not item.is_identical)
             for item, row in self._list_unselected_records()
             if not row.is_blank or (item.is_identical and not _may_be_erased(self.claims))
-        ]
+        ] + self._package_omissions
 
     def list_warnings(self) -> list[str]:
         """Return what a success does not prove."""
@@ -122,7 +131,23 @@ class FrozenVerifier:
             "given as a range, which selects no variants; that record is not excluded"
             for name, index in {x: i for i, x in sorted(checker.variant_records)[::-1]}.items()
         ]
-        return warnings
+        return warnings + self._sidecar_warnings
+
+    def _check_sidecars(self, directory: Path) -> None:
+        """A difference is an omission, so that the job of an earlier release still replays."""
+
+        def load_schema(path: Path) -> StoredSchema:
+            schema = convert_notation(notation := read_notation(path), self.claims.manifest)
+            follows_formats = bool(notation.follows_date_formats)
+            return msgspec.structs.replace(schema, follows_date_formats=follows_formats)
+
+        self._package_omissions = compare_training_files(self.claims)
+        try:
+            self._sidecar_warnings = compare_sidecars(
+                self.claims, self._pairing, directory, NOTATION_NAME, load_schema
+            )
+        except FalseLineageError as error:
+            self._package_omissions.append(str(error))
 
     def _list_unselected_records(self) -> list[tuple[PairedSource, UnselectedRecord]]:
         """Return the least such record of each file."""
@@ -192,11 +217,28 @@ def list_frozen_attempts(
         )
         if stored.date_orders or stored.decimal_mark == ",":  # erased records may have shown it
             notations.append(stored)
+    if claims.options.preprocessing is not None:
+        notations += _list_parent_notations(claims)
     for dialect, notation, form in itertools.product(
         list_dialects(claims, pairing), notations, forms
     ):
         verifier = FrozenVerifier(claims, pairing, form, notation)
         yield keep_blank_rows(dialect) if form == "blank" else dialect, verifier
+
+
+def _list_parent_notations(claims: Claims) -> list[StoredNotation]:
+    """Return the bundle's notation without the marks that its parent lacked, if it has any.
+
+    The bundle stands in for that parent. A key file follows a stored text mark, and then records
+    it in key_marks. So a text mark that is not there may be new, and must not decide the keys.
+    """
+    stored = read_notation(claims.directory)
+    key_marks, text_marks = stored.key_marks or {}, dict(stored.text_marks or {})
+    for name in text_marks.keys() & {key.name for key in claims.manifest.key_columns}:
+        shapes = key_marks.get(name, {})
+        text_marks[name] = {shape: x for shape, x in text_marks[name].items() if shape in shapes}
+    is_changed = text_marks != (stored.text_marks or {})
+    return [msgspec.structs.replace(stored, text_marks=text_marks)] * is_changed
 
 
 def _list_row_forms(
