@@ -1,7 +1,7 @@
 # Changed fault tests since 20c8de82
 
 These are the verdicts of an independent review, by a model that wrote none of the reviewed changes. It read every changed or deleted line of the fault tests, the simulator and the model check up to eea8162b.
-It did not read the tests of ingest, audit, scoring and the object store, except those named here. "The earlier form" is the earlier test on today's code.
+A [second model review](#data-tests-and-the-last-changes) read the tests of ingest, audit and scoring. Neither read those of the object store, except those named here. "The earlier form" is the earlier test on today's code.
 
 ## Tests that were weaker than at d4ffc713
 
@@ -56,3 +56,35 @@ Each passes on today's code.
 | 13.7 | Applies the old probes itself; not run. | `test_the_liveness_probe_begins_only_after_the_first_healthy_answer` | Fails with the old template. It checks the rendered chart, and no kubelet. |
 | `checker_flip_fails_job` | | `test_damaged_row_checker_fails_only_one_check` | 19 checks fail without the restart. |
 | `preprocessing_ignores_checksums` | | `test_preprocessing_refuses_an_incomplete_or_altered_bundle` | `missing` and `altered` fail if the lineage is read without its checksum. |
+
+## Data tests, and the last changes
+
+A second model review, again of no changes of its own, read the changed and deleted lines of `tests/audit`, `compat`, `ingest`, `replay` and `scoring` from 20c8de82 to dce6bdc7, and those of all tests from f1555198 to dce6bdc7.
+
+| Test | Verdict |
+|---|---|
+| `test_changed_week_is_refused[mask that counts from 1]` | **Weaker, with the product.** 20c8de82 refused its earlier input, one erased record in a new series of 49. That week is now [accepted with a warning](bugs/masked-erasures-pass-as-a-series.md), so that ordinary new series pass. The input is a strict expected failure and a known issue. |
+| `test_neither_an_ellipsis_nor_a_declared_value_is_an_erasure` | It gained an exclusion on the label, and so lost the label without one. No test of its file failed if punctuation in any label counted as blank. **Restored** as `test_punctuation_in_a_label_without_an_exclusion_is_no_erasure`, which does. With an exclusion on the label, a negative class like `+` counts as blank, as the manual says. |
+| `test_values_select_what_they_do_in_the_whole_column` | As strict: one more text key keeps the column text. Reader 6 refuses the earlier input, a key of mostly dates, as the changelog says. Reader 5 did so in another order of rows. |
+| `test_job_on_a_released_dataset_compares_exactly` | A deleted expected failure. `test_inexact_jobs.py` requires a refusal of both its inputs. `test_a_job_value_is_checked_as_the_job_compared_it` disables that refusal to build an earlier release's bundle, with the same assertions. |
+| `test_a_standby_exports_if_the_leader_and_a_machine_die_during_the_export` | As strict: the same kills and assertions. The job needs the third machine, which starts after the standby. The earlier order assumed that a leader without machines keeps its term, but it resigns by design. |
+| `test_store_to_store_with_a_killed_worker_and_client` | As strict: the interrupt still comes between the copies and the marker's deletion. |
+| The tests of a differing replay in `report`, `test_released_dataset_has_a_valid_training_window`, `test_task_file_with_a_flipped_bit_is_not_used`, and the former expected failures | Stricter. |
+| Other changes | Added cases, moved helpers and renamed code. |
+
+## Tests of fixes, with the fix disabled
+
+That review disabled 16 fixes in a copy of the source, one rule at a time, and ran tests that their entries name. It did not try the other entries.
+
+| Fix | Disabled | Result |
+|---|---|---|
+| [Stale read](bugs/new-stale-read-begins-second-run.md) | Both waits for the backup; only the wait before step 0 | Fails; **passed**. The added `test_step_zero_waits_for_a_backup_that_fails_after_the_election` fails for the second |
+| [Only stable copy](bugs/only-stable-copy-deleted.md) | The deletion's check | Three cases of the file's second test fail. Its first test passes |
+| [Promised voters](bugs/new-promised-voters-end-withholding.md) | Each of the two counts | One case fails for each |
+| [Term without a witness](bugs/new-term-without-witness.md) | The missing witness; the announcement | Each fails |
+| [Finish without proof](bugs/new-finish-without-proof.md) | `may_finish`; the check of the backup at each read | Each fails |
+| [Unused evidence](bugs/KB1-KB4-unused-evidence.md) | The wait for reconnections; the memory of publications | Each fails |
+| [Order of runs](bugs/new-order-of-runs-in-a-backup.md), [gaps between stores](bugs/new-gaps-between-stores.md) | The replaced runs; the unpublished first record; a resume by 0.2.0 | Each fails |
+| [Refused claim](bugs/new-refused-claim-skips-voter-record.md), [restored store](bugs/new-restored-store-of-earlier-release.md), [repeated `retire`](bugs/new-repeated-retire.md), [relayed stop](bugs/KB46-stop-and-second-store.md) | One rule of each | Each fails |
+| [Inexact jobs](bugs/KB17-jobs-on-old-datasets-select-other-records.md), [restated week](bugs/new-restated-week-keeps-erased-category.md), [expired rollback](bugs/expired-rollback-passes-as-mirror.md) | The refusal; the comparison with the earlier sample; the limit of an append's lag | Each fails |
+| [Lifted month](bugs/new-lifted-month-ends-most-excluded-days.md) | The whole fix | Fails, by a drift error before its assertion |

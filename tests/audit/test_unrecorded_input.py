@@ -419,3 +419,22 @@ def test_a_row_without_any_of_several_targets_is_blank(tmp_path):
     source.write_text(source.read_text().replace("ANON00001,,,,", "ANON00001,,,,1"))
     with pytest.raises(MismatchError, match="excludes record 0 of"):
         rebuild_dataset(bundle, source, tmp_path / "labelled")
+
+
+@pytest.mark.parametrize("format_version", [3, 4])
+@pytest.mark.parametrize("positive_label", ["+", "no"])
+def test_punctuation_in_a_label_without_an_exclusion_is_no_erasure(
+    tmp_path, positive_label, format_version
+):
+    def hide_rows(lineage):
+        lineage["dataset"]["options"]["excluded_rows"] = []
+        edit_source(lineage, is_substitute=True)
+
+    rows = build_rows(0).set_column(3, "default", [["+", "no"] * 20])
+    source = write_rows(tmp_path / "loans.csv", rows.set_column(2, "note", [["a", "b"] * 20]))
+    options = {"positive_labels": [positive_label], "keys": ["id"], "excluded_rows": [(10, 11)]}
+    options["excluded_filters"] = [exclude_values("note", "c")]
+    bundle = build_bundle(tmp_path, source, format_version=format_version, **options)
+    edit_lineage(bundle, hide_rows)
+    with pytest.raises(MismatchError, match="excludes record 10 of"):
+        rebuild_dataset(bundle, source, tmp_path / "rebuilt")

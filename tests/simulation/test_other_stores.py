@@ -513,3 +513,16 @@ def test_read_that_expires_after_the_last_publication_gets_the_step(monkeypatch)
         world.coordinators["coordinator-0"].read_status(statuses.append)
         run_for(world, 0.05)
     assert {status.saved_step for status in statuses if status.state == "finished"} == {100}
+
+
+def test_step_zero_waits_for_a_backup_that_fails_after_the_election():
+    world = create_small_world(4, has_backup=True, min_workers=4)
+    kill_machines(world, names := sorted(world.workers)[-1:])
+    run_for(world, 5)
+    assert world.coordinators["coordinator-0"].leader.publisher and world.published is None
+    world.backup.is_down = True
+    start_machines(world, names)
+    run_for(world, 20)
+    assert world.proposals and world.published is None
+    world.backup.is_down = False
+    wait_for_read(world, 10)
