@@ -53,7 +53,7 @@ def test_exception_in_a_thread_ends_the_cluster(tmp_path):
 
     with ThreadPoolExecutor(1) as executor, pytest.raises(InterruptedError):
         executor.submit(api.train, job, tmp_path / "run", on_status=interrupt_when_running).result()
-    assert len(pids) == 4
+    assert len(pids) == 5  # the launcher, its fork server, the coordinator and two workers
     wait_until(lambda: not any(map(is_alive, pids)))
 
 

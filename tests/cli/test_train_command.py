@@ -69,10 +69,29 @@ def test_dead_processes_are_restarted_and_none_outlives_the_command(tmp_path, en
         step = wait_for_progress(url).saved_step
 
         descendants = [child.pid for child in psutil.Process(train.pid).children(recursive=True)]
-        assert len(descendants) == 6  # the launcher, the coordinator, its monitor, 3 workers
+        assert len(descendants) == 8  # 3 interpreters, the coordinator, its monitor, 3 workers
         train.kill()
         wait_until(lambda: not any(map(is_alive, descendants)))
     assert run_json_command("status", run)["saved_step"] >= step
+
+
+@pytest.mark.slow
+def test_lost_fork_servers_are_replaced_and_none_outlives_the_command(tmp_path, endless_job):
+    run = tmp_path / "run"
+    options = "--run-dir", run, "--workers", 3, "--min-workers", 3, "--threads", 1
+    with start_command("train", endless_job, *options) as train:
+        wait_for_progress(run)
+        [launcher], pids = psutil.Process(train.pid).children(), list_pids(run, "worker")
+        known_pids = {*pids, *list_pids(run, "coordinator")}
+        servers = [child.pid for child in launcher.children() if child.pid not in known_pids]
+        assert len(servers) == 2
+        for pid in (*servers, *pids):
+            os.kill(pid, signal.SIGKILL)
+        wait_until(lambda: len(set(list_pids(run, "worker")) - set(pids)) == 3)
+        wait_for_progress(run)
+        descendants = launcher.children()
+        train.terminate()
+        assert train.wait() == 0 and not any(is_alive(child.pid) for child in descendants)
 
 
 @pytest.mark.parametrize(

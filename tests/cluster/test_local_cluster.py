@@ -69,7 +69,7 @@ def test_settings_reach_the_launcher_unchanged(settings):
         origin=Origin(0, b"\xff", Path("/bundle")),
     )
     expected = replace(settings, run=run)
-    assert decode_settings(encode_settings(expected)) == expected
+    assert decode_settings(encode_settings(expected), LocalClusterSettings) == expected
 
 
 def test_sigterm_while_a_machine_loads_its_worker_is_a_clean_exit(tmp_path):

@@ -11,7 +11,7 @@ import time
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
-from typing import IO
+from typing import IO, NoReturn
 
 STOP_SIGNALS = frozenset({signal.SIGTERM, signal.SIGINT})
 FAILURE_EXIT_CODE = 1
@@ -23,6 +23,7 @@ POLL_INTERVAL_S = 1.0
 MIN_BLOCKING_CHECK_INTERVAL_S = 0.2
 MAX_FORKS_PER_POLL = 64  # so that signals and exits are handled during a large start
 _PR_SET_PDEATHSIG = 1
+_PR_SET_CHILD_SUBREAPER = 36
 _HANDLED_SIGNALS = STOP_SIGNALS | {signal.SIGCHLD}
 _logger = logging.getLogger(__name__)
 
@@ -35,6 +36,7 @@ class Child:
     # Given its pid, whether others wait for it indefinitely.
     is_blocking: Callable[[int], bool] = lambda _: False
     defers_sigterm: bool = False  # run unblocks the signal once it can handle it
+    spawn: Callable[[], int] | None = None  # replaces the fork and run, and returns the pid
     pid: int | None = None
     start_time_s: float | None = 0.0  # of the running or next process; None: not scheduled
     crash_count: int = 0  # consecutive failures without a stable uptime
@@ -61,7 +63,7 @@ class ProcessGroup:
             child.start_time_s = time.monotonic()
             try:
                 child.prepare()
-                child.pid = _fork(child)
+                child.pid = child.spawn() if child.spawn else _fork(child)
                 self._running[child.pid] = child
             except OSError as error:
                 _logger.error("cannot start %s: %s", child.name, error)
@@ -169,6 +171,12 @@ def exit_with_parent(parent_pid: int) -> None:
         os._exit(FAILURE_EXIT_CODE)
 
 
+def adopt_orphans() -> None:
+    """Become the parent of each descendant whose own parent ends."""
+    if ctypes.CDLL(None, use_errno=True).prctl(_PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0):
+        raise OSError(ctypes.get_errno(), "prctl(PR_SET_CHILD_SUBREAPER) failed")
+
+
 def lacks_descriptors() -> bool:
     try:
         os.close(os.eventfd(0))
@@ -182,8 +190,13 @@ def _fork(child: Child) -> int:
     for stream in (sys.stdout, sys.stderr):
         with suppress(OSError):  # a log that cannot be written must not prevent a restart
             stream.flush()
-    if pid := os.fork():
-        return pid
+    if (pid := os.fork()) == 0:
+        run_child(child, parent_pid)
+    return pid
+
+
+def run_child(child: Child, parent_pid: int) -> NoReturn:
+    """Call it in a new fork."""
     exit_code = FAILURE_EXIT_CODE
     try:
         exit_with_parent(parent_pid)

@@ -1,7 +1,8 @@
 """The parent of a local cluster's coordinator and workers, started by launcher.py.
 
-It imports once and forks. Standard input holds the settings. The first Status that this process or
-a child writes to standard output is the outcome, and standard error is the run's log.
+It imports once and forks, and so does each of its fork servers. Standard input holds the settings.
+The first Status that this process or a child writes to standard output is the outcome, and standard
+error is the run's log.
 """
 
 import logging
@@ -11,7 +12,7 @@ import socket
 import sys
 from collections.abc import Callable
 from contextlib import suppress
-from dataclasses import replace
+from dataclasses import dataclass, replace
 from functools import partial
 from pathlib import Path
 
@@ -19,11 +20,15 @@ import msgspec
 
 from exactring.cluster.coordinator.internal_errors import DamagedProcessError
 from exactring.cluster.coordinator.server import run_coordinator
+from exactring.cluster.launch.file_check import LibraryCheck, compare_files_with_disk
+from exactring.cluster.launch.fork_server import SERVER_ARGUMENT, ForkServer, serve_forks
 from exactring.cluster.launch.kernel_cache import WORKER_MODULE, fill_kernel_cache
 from exactring.cluster.launch.local_cluster import (
+    DEFAULT_MACHINE_COUNT,
     LocalClusterSettings,
     choose_failure_timeout_s,
     decode_settings,
+    encode_settings,
     plan_machines,
 )
 from exactring.cluster.launch.machine_programs import load_kernels, lock_data_directory, run_worker
@@ -37,6 +42,7 @@ from exactring.cluster.processes import Child, ProcessGroup, exit_with_parent
 from exactring.cluster.settings import CoordinatorSettings, WorkerSettings
 from exactring.cluster.status import Status
 from exactring.errors import ExactringError, InputError
+from exactring.kernels.jit import find_cache_root
 from exactring.storage.directories.run_directory import (
     COORDINATOR_DIRECTORY,
     ClusterInfo,
@@ -53,7 +59,42 @@ MAX_ERROR_COUNT = 8  # coordinators that exit after internal errors; more point 
 # Beside many workers on each core, a coordinator of equal priority gets too little processor time.
 CROWDED_WORKERS_PER_CORE = 4
 CROWDED_NICENESS = 10
+MAX_INTERPRETER_COUNT = DEFAULT_MACHINE_COUNT  # each takes 200 MB; further machines share them
 _logger = logging.getLogger("exactring.launcher")
+
+
+@dataclass(frozen=True)
+class _WorkerRequest:
+    settings: WorkerSettings
+    is_crowded: bool
+
+
+class _WorkerProgram(SupervisorLink):
+    """What an interpreter loads for its workers, and runs in each."""
+
+    def __init__(self, worker_main: Program) -> None:
+        load_kernels()
+        self._worker_main, self._library_check = worker_main, LibraryCheck()
+
+    def run_worker(self, content: bytes) -> int:
+        request = decode_settings(content, _WorkerRequest)
+        if request.is_crowded:
+            os.nice(CROWDED_NICENESS)
+        try:
+            return self._worker_main(request.settings, self)
+        except InputError as error:
+            report_error(error)
+            return error.exit_code
+        except OSError as error:  # such as a full disk; the worker is restarted
+            _logger.error("the worker failed: %s", error)
+            return ExactringError.exit_code
+
+    def verify_shared_memory(self) -> None:
+        try:
+            self._library_check.verify_libraries()
+        except ExactringError as error:
+            report_error(error)
+            os._exit(InputError.exit_code)  # after which the launcher ends the cluster
 
 
 class Launcher:
@@ -78,33 +119,46 @@ class Launcher:
         self._descriptions: dict[Child, tuple[str | None, Path]] = {
             self._coordinator: (None, self._coordinator_directory)
         }
-        for machine in self._machines:
+        self._servers: list[ForkServer] = []
+        interpreter_count = min(len(self._machines), MAX_INTERPRETER_COUNT)
+        is_crowded = settings.worker_count > CROWDED_WORKERS_PER_CORE * count_available_cores()
+        for machine_index, machine in enumerate(self._machines):
             lock = lock_data_directory(machine.data_directory, PREDECESSOR_TIMEOUT_S)
             self._locks.append(lock)
             for index in range(machine.machine_worker_count):
                 item = select_worker_settings(machine, index)
+                request = encode_settings(_WorkerRequest(item, is_crowded))
                 child = Child(
                     f"{item.machine}.{index}",
-                    partial(self._run_worker, item),
+                    partial(self._run_worker, request),
                     lock.refresh,
                     PauseMonitor(lambda: self._timeout_s).is_blocking,
                 )
+                if interpreter_index := machine_index % interpreter_count:
+                    child.spawn = partial(self._request_worker, interpreter_index - 1, request)
                 self._descriptions[child] = item.machine, item.data_directory
         DirectoryLock(self._coordinator_directory, PREDECESSOR_TIMEOUT_S).close()
         fill_kernel_cache([WORKER_MODULE])
-        load_kernels()
-        self._worker_main, self._module_check = worker_main, ModuleCheck()
+        environment = {"EXACTRING_CACHE_DIR": str(find_cache_root())}
+        for _ in range(interpreter_count - 1):
+            self._servers.append(ForkServer(settings.launcher_module, environment))
+        self._program, self._module_check = _WorkerProgram(worker_main), ModuleCheck()
+        for server in self._servers:
+            server.wait_until_ready()
+        compare_files_with_disk()  # last, so that it covers what each interpreter has read
 
     def run(self) -> None:
         group = ProcessGroup(self._descriptions)
         try:
             self._supervise_processes(group)
         finally:
+            for server in self._servers:
+                server.stop_process()
             group.kill_children()  # nothing that they could still write would be published
             self._write_cluster_info()
 
     def _supervise_processes(self, group: ProcessGroup) -> None:
-        while group.start_due_children():
+        while self._start_due_children(group):
             pass
         self._write_cluster_info()
         is_stopping = False
@@ -125,10 +179,18 @@ class Launcher:
                     raise ExactringError(f"{child.name} fails at every start")
                 if exit_code != 0 or not is_stopping:
                     group.schedule_restart(child, exit_code)
-            if exits and not is_stopping:
-                self._module_check.verify_modules()
-            if group.start_due_children() or exits:
+            if exits and not is_stopping and not self._module_check.is_intact():
+                raise ExactringError(
+                    "the program changed in this process's memory; repeat the command to resume"
+                )
+            if self._start_due_children(group) or exits:
                 self._write_cluster_info()
+
+    def _start_due_children(self, group: ProcessGroup) -> bool:
+        has_started = group.start_due_children()
+        for server in self._servers:
+            server.finish_batch()
+        return has_started
 
     def _write_cluster_info(self) -> None:
         processes = [
@@ -144,7 +206,7 @@ class Launcher:
             _logger.warning("cannot write cluster.json: %s", error)
 
     def _run_coordinator(self) -> int:
-        self._close_locks()
+        self._close_files()
         configure_logging("coordinator")
         machine_names = tuple(machine.machine for machine in self._machines)
         options = replace(self._settings.run.options, failure_timeout_s=self._timeout_s)
@@ -165,23 +227,19 @@ class Launcher:
             report_error(error)
         return 0
 
-    def _run_worker(self, settings: WorkerSettings) -> int:
-        self._close_locks()
+    def _run_worker(self, request: bytes) -> int:
+        self._close_files()
         self._listener.close()
-        if self._settings.worker_count > CROWDED_WORKERS_PER_CORE * count_available_cores():
-            os.nice(CROWDED_NICENESS)
-        try:
-            return self._worker_main(settings, SupervisorLink())
-        except InputError as error:
-            report_error(error)
-            return error.exit_code
-        except OSError as error:  # such as a full disk; the worker is restarted
-            _logger.error("the worker failed: %s", error)
-            return ExactringError.exit_code
+        return self._program.run_worker(request)
 
-    def _close_locks(self) -> None:
+    def _request_worker(self, server_index: int, request: bytes) -> int:
+        return self._servers[server_index].fork_worker(request)
+
+    def _close_files(self) -> None:
         for lock in self._locks:
             lock.close()
+        for server in self._servers:
+            server.close_socket()
 
 
 def _open_listener(previous_url: str) -> socket.socket:
@@ -205,7 +263,9 @@ def run_launcher(coordinator_main: Callable[..., Status], worker_main: Program) 
     signal.signal(signal.SIGINT, signal.SIG_DFL)  # no traceback for Ctrl-C during the compilation
     try:
         configure_logging("launcher")
-        settings = decode_settings(sys.stdin.buffer.read())
+        if previous_url == SERVER_ARGUMENT:
+            serve_forks(lambda: _WorkerProgram(worker_main).run_worker)
+        settings = decode_settings(sys.stdin.buffer.read(), LocalClusterSettings)
         Launcher(settings, previous_url, coordinator_main, worker_main).run()
     except ExactringError as error:
         report_error(error)

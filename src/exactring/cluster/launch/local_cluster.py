@@ -2,6 +2,7 @@
 
 from dataclasses import dataclass
 from pathlib import Path
+from typing import TypeVar
 
 import msgspec
 
@@ -23,6 +24,8 @@ MAX_THREAD_COUNT = 1024
 # At 62 threads a core, a 5 s timeout lost healthy workers (journal/start-up.md).
 NOMINAL_THREADS_PER_CORE = 16
 PROCESS_ADDRESS_SPACE_BYTES = 450 << 20  # libraries and thread stacks; no job starts in less
+
+Settings = TypeVar("Settings")
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -135,12 +138,12 @@ def plan_machines(settings: LocalClusterSettings, url: str) -> list[WorkerSettin
     ]
 
 
-def encode_settings(settings: LocalClusterSettings) -> bytes:
+def encode_settings(settings: object) -> bytes:
     """Encode settings for the launcher process, with every path made absolute."""
     return msgspec.msgpack.encode(settings, enc_hook=encode_path)
 
 
-def decode_settings(content: bytes) -> LocalClusterSettings:
+def decode_settings(content: bytes, settings_type: type[Settings]) -> Settings:
     return msgspec.msgpack.decode(
-        content, type=LocalClusterSettings, dec_hook=lambda _, name: parse_path(name)
+        content, type=settings_type, dec_hook=lambda _, name: parse_path(name)
     )

@@ -1,7 +1,7 @@
 """Checking the Python code and constants that a restarted worker inherits from its parent.
 
-All machines of `train` have one parent. After a flip there, a restarted worker fails a check, all
-workers restart, and they then agree on a wrong hash (journal/bugs/KB14-single-deciders.md).
+After a flip in that parent, every worker that it forks would fail the checks of its steps
+(journal/bugs/KB14-single-deciders.md).
 """
 
 import marshal
@@ -13,8 +13,6 @@ from functools import cached_property
 from types import CodeType, FunctionType
 
 import numpy as np
-
-from exactring.errors import ExactringError
 
 _PACKAGES = ("data", "datasets", "job", "kernels", "numerics", "step", "storage", "cluster.worker")
 _PREFIXES = tuple(f"exactring.{name}." for name in _PACKAGES)
@@ -31,12 +29,10 @@ class ModuleCheck:
         # Running code changes its bytes, but not its equality with a copy.
         self._code_copies = marshal.loads(marshal.dumps(_select_code(values)))
 
-    def verify_modules(self) -> None:
+    def is_intact(self) -> bool:
         values = list(self._list_values())
-        if _compute_checksum(values) != self._checksum or _select_code(values) != self._code_copies:
-            raise ExactringError(
-                "the program changed in this process's memory; repeat the command to resume"
-            )
+        has_constants = _compute_checksum(values) == self._checksum
+        return has_constants and _select_code(values) == self._code_copies
 
     def _list_values(self) -> Iterator[object]:
         for name in self._module_names:

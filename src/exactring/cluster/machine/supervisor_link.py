@@ -24,6 +24,9 @@ class SupervisorLink:
     def send_report(self, report: Report) -> None:
         """Any thread may call it, and it never blocks."""
 
+    def verify_shared_memory(self) -> None:
+        """End the process if memory that it shares with other machines has changed."""
+
 
 class ReportChannel(SupervisorLink):
     """The supervisor creates it before its forks, each of which sets process."""

@@ -77,6 +77,7 @@ class WorkerGeneration:
         self.saver = Saver(
             resources, self._reporter.send, self.cancellation, self.plan.save_interval_s
         )
+        self.saver.verifies_shared_memory = start.rank == 0
         self._last_round: Future[None] | None = None  # of the prefetch
         self._first_entry_step = self.plan.step  # of its ledger, when it began
         self.extra_flags = SaveFlags(0)

@@ -75,6 +75,7 @@ class Saver:
         self.published_step = 0
         self.report: Saved | None = None  # of the last save, without its hashes
         self.requested_after_step: int | None = None  # of the last RequestSave
+        self.verifies_shared_memory = False  # one worker suffices, since each save awaits all
         self._lock = threading.Lock()
         cancellation.add_callback(self._is_published.set)
 
@@ -174,6 +175,8 @@ class Saver:
         state_hashes = b"".join(state_hash for _, state_hash in keys)
         snapshot.report = replace(snapshot.report, state_hashes=state_hashes)
         self._add_cost(snapshot, processor_time_s, 0.0)
+        if self.verifies_shared_memory:
+            self._resources.supervisor.verify_shared_memory()
         if keys:
             self._send(snapshot.report)
         self._resources.save_thread.submit(lambda: self._write_snapshot(snapshot, keys))

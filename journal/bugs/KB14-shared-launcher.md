@@ -1,0 +1,42 @@
+# In `train`, one flipped bit reached a worker and its checker alike
+
+**Found by** reading the [first fix](KB14-single-deciders.md), and shown by flipping a constant while the launcher imported it. The job finished with a wrong chain hash.
+
+**Cause.** All machines were forks of one interpreter, and all map the same cached pages of its libraries.
+
+| Option | Result |
+|---|---|
+| Compare the modules' constants with a second import | Not built. It covers only what the check lists, and not the kernels' loading or a dependency's objects. |
+| Checksum a frozen fork's memory before each save | Not built. That is 195 MB for each save, and it starts from what was imported. |
+| A supervisor for each machine | Not built. Stops, restarts and `cluster.json` would all need a second path. |
+| An interpreter for each machine, which only forks | Chosen. The launcher adopts each worker as a subreaper, so its supervision is unchanged. |
+| Private copies of the libraries | Not built. A copy of a damaged page is damaged. |
+| Checksums of the cached files | Chosen. A flip stays in its page, so a check after the steps and before their save finds it. |
+
+**Fix.** The launcher and up to two fork servers each import the program. A damaged one's workers fail the ordinary checks.
+Rank 0 checks the libraries before it reports a save. Damage that precedes the command is found by comparing the cached libraries and bytecode with direct reads.
+
+**Tests.** `tests/faults/test_shared_pages.py`, `tests/cluster/test_file_check.py`, `test_lost_fork_servers_are_replaced_and_none_outlives_the_command`.
+
+**Cost.** A tiny job until its first step, in three alternating runs on 32 cores with a load of 70 to 140. Memory is the peak PSS of all processes.
+
+| Workers, machines | Processor seconds before; after | Seconds before; after | MB before; after |
+|---|---|---|---|
+| 1, 2 | 5.7 to 6.3; 8.2 to 11.1 | 6.7 to 8.8; 7.4 to 12.5 | 285; 466 to 494 |
+| 3, 3 | 6.2 to 6.7; 13.4 to 13.7 | 7.5 to 8.1; 10.7 to 11.4 | 320; 720 |
+| 150, 3 | 38 to 39; 44 to 51 | 13 to 15; 17 to 25 | |
+
+The first version forked through one short-lived process for each worker, which took 50 ms instead of 16, and 56 processor seconds for 150 workers. One such process now serves all that are due.
+1,000 workers were not measured. With an unwritable kernel cache, each interpreter compiles the kernels.
+
+## What remains
+
+**Impossible on one host.** A bit flips while `pip` or the interpreter writes a file, before any checksum of it exists, or in a file that only memory holds, as on tmpfs. Take another host on which that same file was installed on purpose.
+Every byte that `train` can read is equal on both, and on the second the result is the right one for that program. Only another installation, as in a replay elsewhere, tells them apart. The case `in-the-installed-file` is the expected failure.
+The same holds for the operating system's own pages, which no process can read.
+
+**Possible, and not done.**
+
+- With more than three machines, every third shares an interpreter. An error passes if it changes only values whose two computations both ran on such machines. One interpreter for each of 1,000 machines would need 195 GB.
+- The kernels are compiled once, and LLVM's 156 MB are not checked. Compiling twice would double the 135 s of a first start.
+- A damaged page that the kernel evicts between its use and the check is read again intact.

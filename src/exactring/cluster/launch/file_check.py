@@ -1,0 +1,101 @@
+"""Checking the page cache's copy of the program, which all machines of `train` share.
+
+A flipped bit there reaches a worker and its checker alike, and stays after the command has ended
+(journal/bugs/KB14-shared-launcher.md).
+"""
+
+import ctypes
+import fcntl
+import mmap
+import os
+import sys
+from collections.abc import Iterator
+from contextlib import suppress
+from pathlib import Path
+
+import numpy as np
+
+from exactring.errors import ExactringError
+
+# Four fifths of the mapped bytes. No step calls them.
+_UNUSED_LIBRARIES = ("libllvmlite", "openblas", "libgfortran")
+_BLOCK_BYTES = 1 << 20
+_WORD_BYTES = 8
+_MAP_FAILED = ctypes.c_void_p(-1).value
+_mmap = ctypes.CDLL(None).mmap  # the module mmap would keep a descriptor for each library
+_mmap.restype = ctypes.c_void_p
+_mmap.argtypes = ctypes.c_void_p, ctypes.c_size_t, *[ctypes.c_int] * 3, ctypes.c_long
+
+
+class LibraryCheck:
+    """Covers the interpreter and the libraries that this process has loaded."""
+
+    def __init__(self) -> None:
+        """It maps the files again, because a debugger or a profiler may patch their code."""
+        self._libraries: list[tuple[str, np.ndarray, int]] = []
+        for path, byte_count in _map_library_sizes().items():
+            with suppress(OSError), open(path, "rb") as file:
+                byte_count = min(byte_count, os.fstat(file.fileno()).st_size)
+                address = _mmap(None, byte_count, mmap.PROT_READ, mmap.MAP_SHARED, file.fileno(), 0)
+                if address != _MAP_FAILED:
+                    array_type = ctypes.c_uint64 * (byte_count // _WORD_BYTES)
+                    words = np.ctypeslib.as_array(array_type.from_address(address))
+                    self._libraries.append((path, words, int(words.sum())))
+
+    def verify_libraries(self) -> None:
+        for path, words, checksum in self._libraries:
+            if int(words.sum()) != checksum:
+                raise _build_error(path)
+
+
+def compare_files_with_disk() -> None:
+    """Raise ExactringError if the cached copy of a loaded library or module is not the disk's."""
+    sizes = dict.fromkeys(_list_module_paths(), sys.maxsize) | _map_library_sizes()
+    with mmap.mmap(-1, _BLOCK_BYTES) as buffer:  # aligned, as O_DIRECT requires
+        for path, byte_count in sizes.items():
+            with suppress(OSError), open(path, "rb", buffering=0) as file:  # tmpfs has one copy
+                if not _equals_disk(file.fileno(), byte_count, buffer):
+                    os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+                    raise _build_error(path)
+
+
+def _equals_disk(descriptor: int, byte_count: int, buffer: mmap.mmap) -> bool:
+    for offset in range(0, min(byte_count, os.fstat(descriptor).st_size), _BLOCK_BYTES):
+        fcntl.fcntl(descriptor, fcntl.F_SETFL, os.O_DIRECT)
+        read_count = os.preadv(descriptor, [buffer], offset)
+        fcntl.fcntl(descriptor, fcntl.F_SETFL, 0)
+        if not buffer[:read_count].startswith(os.pread(descriptor, read_count, offset)):
+            return False
+    return True
+
+
+def _build_error(path: str) -> ExactringError:
+    return ExactringError(
+        f"{path} has changed in this host's memory, so no further step is saved. Repeat the "
+        "command to resume; if this error recurs, reinstall that file or restart the host"
+    )
+
+
+def _list_module_paths() -> Iterator[str]:
+    for module in list(sys.modules.values()):
+        spec = getattr(module, "__spec__", None)
+        if spec is not None and spec.has_location and spec.cached:
+            yield spec.cached if os.path.exists(spec.cached) else spec.origin
+
+
+def _map_library_sizes() -> dict[str, int]:
+    """Return the end of the mapped part of each file that has mapped code."""
+    sizes: dict[str, int] = {}
+    code_paths = set()
+    for line in os.fsdecode(Path("/proc/self/maps").read_bytes()).splitlines():
+        addresses, permissions, offset, _, _, *name = line.split(maxsplit=5)
+        if name and name[0].startswith("/"):
+            start, stop = (int(text, 16) for text in addresses.split("-"))
+            sizes[name[0]] = max(sizes.get(name[0], 0), int(offset, 16) + stop - start)
+            if "x" in permissions:
+                code_paths.add(name[0])
+    return {
+        path: sizes[path]
+        for path in sorted(code_paths)
+        if not any(part in os.path.basename(path) for part in _UNUSED_LIBRARIES)
+    }
