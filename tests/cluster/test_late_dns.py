@@ -62,3 +62,24 @@ def test_workers_advertise_the_address_of_their_first_connection(tmp_path, monke
         marker.touch()
         status = wait_for_status(url, lambda status: status.state == "finished", credentials)
         assert status.saved_step == 12
+
+
+@pytest.mark.slow
+@pytest.mark.timeout(240)
+def test_workers_do_not_keep_the_address_that_they_had_at_their_start(tmp_path, monkeypatch):
+    run_command("credentials", "--output", credentials := tmp_path / "credentials")
+    with ExitStack() as stack:
+        job = write_job_file(tmp_path / "job.toml")
+        _, url = start_coordinator(stack, job, tmp_path / "run", "--credentials", credentials)
+        code = SITE_CODE.format(marker="", failure=str(tmp_path / "failure-"))
+        code += 'RouteProbe.getsockname = lambda _: ("pod.invalid", 0)\n'  # only in the supervisor
+        code += 'os.register_at_fork(after_in_child=lambda: delattr(RouteProbe, "getsockname"))\n'
+        (tmp_path / "sitecustomize.py").write_text(code)
+        monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=":")
+        options = "--credentials", credentials, "--listen", "0.0.0.0:0"
+        for name in "ab":
+            start_machine(stack, url, tmp_path / name, *options)
+        status = wait_for_status(
+            url, lambda x: x.state == "finished" or "pod.invalid" in (x.reason or ""), credentials
+        )
+        assert status.state == "finished"

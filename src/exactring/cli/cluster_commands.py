@@ -367,6 +367,7 @@ def run_worker(
             host=host,
             port=port,
             advertised_host=advertise or find_routed_host(host, urls),
+            follows_route=not advertise,
             dataset=dataset,
             credentials=credentials,
             exit_when_done=exit_when_done,

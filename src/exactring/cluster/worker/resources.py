@@ -40,6 +40,8 @@ class Resources:
 
     @property
     def advertised_host(self) -> str:
+        if self.settings.follows_route and self.routed_host:  # DHCP may have replaced the first
+            return self.routed_host
         return self.settings.advertised_host or self.routed_host or socket.gethostname()
 
     def report_contact(self, contact: LeaderHeard | LeaderMissed) -> None:
