@@ -25,6 +25,7 @@ from exactring.cli import (
 from exactring.cli.error_stream import ignore_log_write_errors
 from exactring.cli.repeated_options import SingleValueCommand
 from exactring.cli.standard_streams import discard_unwritable_output, replace_closed_streams
+from exactring.cli.text_arguments import check_text_arguments
 from exactring.errors import ExactringError
 from exactring.object_store import parse_path
 
@@ -63,7 +64,7 @@ def describe_program(
 
 
 def _accept_object_paths(run_command: Callable[..., None]) -> Callable[..., None]:
-    """Make each path argument of run_command that starts with s3:// an S3Path."""
+    """Check the text arguments of run_command, and make each s3:// path an S3Path."""
 
     def convert_value(value: object) -> object:
         if isinstance(value, list):
@@ -72,6 +73,7 @@ def _accept_object_paths(run_command: Callable[..., None]) -> Callable[..., None
 
     @functools.wraps(run_command)
     def run_with_paths(**arguments: object) -> None:
+        check_text_arguments(arguments)
         run_command(**{name: convert_value(value) for name, value in arguments.items()})
 
     return run_with_paths
