@@ -134,5 +134,5 @@ The review also left five leads.
 | A relayed stop checks only the settings hash | True: it stopped another run of the same job. It now names its run. |
 | `--store` is compared as a raw string | True: another order of the endpoints made a takeover withhold, and two relative SQLite paths could look equal. Records now have one spelling. |
 | Listed URLs never expire | Kept, because the store of a coordinator that nobody lists any more may still be used. But once a record had 32, a new one was dropped; it now displaces one that no worker lists. |
-| The model check sets `machine_count` to 0 | Only the rule for a finished job with two voters reads it. That rule needs a published record of the last step, which no record can follow. |
-| The simulator's wait is not 1.25 s | It is T/4, which is the product's at the default T, and its workers' delays scale with T too. @E@ |
+| The model check sets `machine_count` to 0 | Only the rule for a finished job with two voters read it, and [wrongly](bugs/finished-job-needs-both-voters.md). No decision reads it now. |
+| The simulator's wait is not 1.25 s | It is T/4, which is the product's at the default T, and its workers' delays scale with T too. The 133 simulated tests of this rule give the same results with 1.25 s. |

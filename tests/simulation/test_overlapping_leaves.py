@@ -236,3 +236,22 @@ def test_finished_job_shrinks_to_two_machines_and_resumes_with_any_two(absent_in
     run_for(world, 10)
     assert read_saved_step(world) == 40
     assert set(list_voters(world)) == set(names)
+
+
+def test_finished_job_with_two_voters_needs_only_one_after_a_restart():
+    world = create_world(3, 40)
+    destroy_machines(world, list(world.workers)[3:])
+    run_until_step(world, 40)
+    run_for(world, 2)
+    first, second, _ = world.workers
+    world.supervisors[first].terminate(60)
+    run_for(world, 61)
+    destroy_machines(world, [first])
+    restart_coordinator(world)
+    run_for(world, 10)
+    assert world.published.record.machine_count == len(list_voters(world)) == 2
+    destroy_machines(world, [second])
+    world.add_machine()
+    restart_coordinator(world)
+    run_for(world, 10)
+    assert read_saved_step(world) == 40

@@ -232,14 +232,14 @@ def _check_voters(decision: Decision, newest: CommitRecord, evidence: Evidence) 
 
 
 def _has_shrunk_after_end(decision: Decision, evidence: Evidence) -> bool:
-    """Return whether leaves have left a finished job two voters, and two machines have answered.
+    """Return whether a finished job has two voters, and two machines have answered.
 
     No step follows its last one, so it resumes without one voter, as it did with three.
     """
     record = decision.newest
     if record is None or record.unconfirmed or len(record.members) != 2:
         return False
-    has_shrunk = record in decision.published and record.machine_count > 2
+    has_shrunk = record in decision.published
     if evidence.listed_run and decision.source == "list":  # it has another job's voters
         has_shrunk = evidence.listed_run.is_finished
     return has_shrunk and record.step == evidence.last_step and len(evidence.reports) >= 2
