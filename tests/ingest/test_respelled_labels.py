@@ -77,3 +77,21 @@ def test_format_1_has_one_dataset_for_two_meanings_of_a_label(preparer):
         preparer.prepare_inputs(build_table("03", negative_label, "1"), **options)
         files.append({path.name: path.read_bytes() for path in preparer.output.iterdir()})
     assert files[0] == files[1]
+
+
+@pytest.mark.parametrize(
+    ("version", "given", "expected"),
+    [
+        (6, ["Default=Bad"], [0, 1, 0]),
+        (6, ["default=Bad", "default=default=90"], [0, 1, 1]),
+        (6, ["default=default=90", "Good"], [1, 0, 1]),
+        (5, ["default=90"], [0, 0, 1]),
+    ],
+)
+def test_positive_label_may_name_the_only_label(preparer, version, given, expected):
+    table = build_table("Good", "Bad", "default=90")
+    preparer.prepare_inputs(table, Dialect(reader_version=version), positive_labels=given)
+    assert preparer.read_records().labels.tolist() == expected * 4
+    for options in {"positive_labels": given}, {}:
+        preparer.prepare_inputs(table, preprocessing=preparer.output, **options)
+        assert preparer.read_records().labels.tolist() == expected * 4

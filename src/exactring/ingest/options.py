@@ -5,7 +5,7 @@ import functools
 import itertools
 import math
 from collections.abc import Iterable, Mapping, Sequence, Set
-from dataclasses import dataclass, field, fields
+from dataclasses import dataclass, field, fields, replace
 from numbers import Number, Real
 from pathlib import Path
 from typing import Any
@@ -118,7 +118,7 @@ class PrepareOptions:
     duration: str | None = None
     event: str | None = None
     horizons: Sequence[float] = ()
-    positive_labels: Sequence[str] = ()  # with a target matrix, each may be COLUMN=VALUE
+    positive_labels: Sequence[str] = ()  # each may be COLUMN=VALUE
     weight: str | None = None
     categorical: Sequence[str] = ()
     numeric: Sequence[str] = ()
@@ -209,6 +209,20 @@ class PrepareOptions:
                 value if name in names else item
             )
         return values.get(normalize_name(label)) or values.get(None, [])
+
+    def remove_label_name(self, stored_labels: Sequence[str]) -> "PrepareOptions":
+        """With one target, replace each positive label COLUMN=VALUE that is none of stored_labels.
+
+        Reader versions up to 5 read it as a value, which an earlier dataset may have stored.
+        """
+        if self.has_target_matrix:
+            return self
+        name, values = normalize_name(self.get_first_target()), []
+        for item in self.positive_labels:
+            column, equals_sign, value = item.partition("=")
+            has_name = equals_sign and normalize_name(column) == name and item not in stored_labels
+            values.append(value if has_name else item)
+        return replace(self, positive_labels=values)
 
     def list_named_columns(self) -> list[str]:
         """Return the columns that every file must have, as the user spelled them."""

@@ -107,6 +107,9 @@ def _run_stages(
     start_phase("plan")
     warn, task_uploads = warnings.add, list[TaskUpload]()
     options = dataclasses.replace(options, format_version=FORMAT_VERSION)
+    if dialect.reader_version >= 6 and not rebuild:  # a lineage has the result
+        stored_labels = parent.files.preprocessing.positive_labels if parent else ()
+        options = options.remove_label_name(stored_labels)
     options, rules = (
         parent.adopt_options(options) if parent else (options, build_value_rules(options))
     )

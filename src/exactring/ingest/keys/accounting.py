@@ -250,6 +250,7 @@ class _ColumnAccount:
         if is_first_conversion := stored.is_converted and not stored.value_sample:
             change = change or self._check_converted_keys(amounts or comparison, has_losses, is_key)
         change = change or self._check_currencies()
+        change = change or (self._check_first_dates() if is_unaccounted else None)
         is_unverified = stored.has_unverified_exclusions or (
             stored.has_unmatched_keys and self._has_job_exclusions()
         )
@@ -352,6 +353,15 @@ class _ColumnAccount:
             and column.stored.currency == ANY_CURRENCY
         ):
             return Change("that have several currencies, which its exclusions ignore", examples)
+        return None
+
+    def _check_first_dates(self) -> Change | None:
+        """A column without a value may have stored an excluded period like 03/2020 as text."""
+        column, cells = self.column, self._plan.key_readings.get(self.column.name)
+        was_empty = column.carried and column.stored.type is None and not column.stored.is_converted
+        if was_empty and column.kind != "date" and cells and cells.kind == "date":
+            description = "that are its first dates, with which no excluded period is compared"
+            return Change(description, self._total.list_shape_examples())
         return None
 
     def _check_converted_keys(

@@ -97,6 +97,9 @@ def infer_key_reading(plan: ReadPlan, name: str, sampled_texts: Collection[str])
     has_codes = bool(has_hyphens or has_signs or has_prefixes or len(distinct) > 1)
     if kind == "number" and (has_codes or _have_suffixes(texts.filter(~is_amount), profiles, name)):
         kind = "text"
+    # Later weeks keep the kind, so without a value that shows it, the exclusions decide.
+    if name in plan.roles.compared_as_dates and match_pattern(texts, "^0000-00-00").all():
+        kind = "date"
     currency: str | None = ""
     if len(distinct) > 0 and not has_hyphens:
         currency = distinct[0].as_py() if len(distinct) == 1 else None

@@ -87,6 +87,7 @@ class ColumnRoles(Struct, frozen=True, kw_only=True):
     inferred: frozenset[str] = frozenset()  # features, unless they are empty or a row index
     keys: frozenset[str] = frozenset()
     compared: frozenset[str] = frozenset()  # by exclusions
+    compared_as_dates: frozenset[str] = frozenset()  # a new exclusion has only ISO dates or periods
     has_stored_features: bool = False
 
 

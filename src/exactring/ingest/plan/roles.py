@@ -1,12 +1,15 @@
 """The role of each column, from the options and the headers of all sources."""
 
+import re
 from collections.abc import Sequence
 
 from exactring.errors import InputError
-from exactring.ingest.options import PrepareOptions, normalize_name
+from exactring.ingest.options import ColumnFilter, PrepareOptions, normalize_name
 from exactring.ingest.plan.read_plan import ColumnRoles, ReadPlan
 from exactring.ingest.plan.splitting import SourceLayout
 from exactring.ingest.sources.request import build_missing_column_error, is_index_name
+
+_ISO_PERIOD = re.compile(r"\s*\d{4}(?:-?[Qq][1-4]|-(?:0\d|1[0-2])(?:-[0-3]\d(?:[ T].+)?)?)\s*")
 
 
 def build_roles(options: PrepareOptions, compared_columns: Sequence[str]) -> ColumnRoles:
@@ -17,8 +20,17 @@ def build_roles(options: PrepareOptions, compared_columns: Sequence[str]) -> Col
         numeric=frozenset(map(normalize_name, options.numeric)),
         keys=frozenset(map(normalize_name, options.keys)),
         compared=frozenset(map(normalize_name, compared)),
+        compared_as_dates=frozenset(
+            normalize_name(item.column) for item in options.excluded_filters if _has_dates(item)
+        ),
         has_stored_features=options.preprocessing is not None,
     )
+
+
+def _has_dates(column_filter: ColumnFilter) -> bool:
+    texts = filter(None, column_filter.values or (column_filter.minimum, column_filter.maximum))
+    matches = map(_ISO_PERIOD.fullmatch, texts)
+    return bool(next(matches, None)) and all(matches)
 
 
 def list_inferred_names(plan: ReadPlan, first: SourceLayout) -> frozenset[str]:

@@ -1,0 +1,11 @@
+# A period selected no date of a column that began empty
+
+**Found by** the independent test of input. A sparse column of dates had no value in the first week, and `--exclude-value forborne=2020-03`. Later weeks trained on all 50 records of that month, with only the warning that a carried value selects no record.
+
+**Cause.** A column with an exclusion keeps its first kind, since the digests depend on it. Without a cell, that kind was not a date.
+
+**Fix.** If no cell shows the kind, an exclusion of only ISO dates, months or quarters does. For another spelling, or a parent of 0.2.0, the first week with dates is refused if a value selects no record, until the exclusions are restated.
+
+**Test.** `tests/ingest/keys/test_empty_columns.py`.
+
+**Cost.** Such a column of only `0000-00-00` needs that `--missing-value` in its first week, as it does beside dates.
