@@ -69,6 +69,20 @@ def forge_ledger(bundle, step=None, **fields):
     edit_summary(bundle, chain_hash=entries[-1].chain_hash)
 
 
+def append_ledger_step(bundle):
+    """Repeat the last entry and checkpoint as a further step, and return that step."""
+    entries = decode_entries((bundle / "ledger.jsonl").read_bytes())
+    step, checkpoints = entries[-1].step + 1, Bundle(bundle).summary.checkpoints
+    entries = [*entries, msgspec.structs.replace(entries[-1], step=step)]
+    (bundle / "ledger.jsonl").write_bytes(encode_entries(entries))
+    shutil.copytree(*(bundle / f"checkpoints/step-{x:09d}" for x in (step - 1, step)))
+    added = msgspec.structs.replace(checkpoints[-1], step=step)
+    checkpoints = msgspec.to_builtins([*checkpoints, added])
+    edit_summary(bundle, step=step, failure=None, checkpoints=checkpoints)
+    forge_ledger(bundle)
+    return step
+
+
 def forge_checkpoint(bundle, step, byte_index):
     """Flip one bit of the first chunk's state: a weight at its start, a moment at its end."""
     opened = Bundle(bundle)

@@ -15,11 +15,12 @@ from exactring import api
 from exactring.audit import export
 from exactring.audit.archive_recomputation import ArchiveRecomputer
 from exactring.audit.report.page import write_report
+from exactring.cluster.coordinator.job_guard import FOLLOWED_JOB_FILE
 from exactring.errors import IncompleteCopyError, InputError
 from exactring.saved_state.checksums import write_checksums
 from tests.support import commands
 from tests.support.backups import flip_bit, train_job
-from tests.support.bundles import forge_ledger
+from tests.support.bundles import append_ledger_step, forge_ledger
 from tests.support.cluster.job_endings import STEP_COUNT, build_ended_job, copy_outputs, use_prelude
 from tests.support.commands import (
     COMMAND_TIMEOUT_S,
@@ -38,6 +39,16 @@ from tests.support.s3_server import BUCKET, S3Server, requires_s3
 from tests.support.waiting import wait_until
 
 pytestmark = pytest.mark.slow
+
+OVERFLOWING_JOB = """seed = 7
+steps = 100
+global_batch_size = 256
+data.synthetic.record_count = 100_000
+data.synthetic.numeric_column_count = 8
+data.synthetic.categorical_cardinalities = [50]
+model.hidden_sizes = [128, 128, 128, 128, 128]
+optimizer = {learning_rate = 0.85, weight_decay = 0, warmup_steps = 0}
+"""
 
 
 @pytest.fixture(scope="module")
@@ -292,19 +303,58 @@ def test_a_store_inside_a_bundle_is_refused(ended, tmp_path):
         assert coordinator.poll() == 2
 
 
-@pytest.mark.parametrize("keeps_run_directory", [True, False])
-def test_a_ring_replay_is_repeated_after_its_machines_have_exited(
-    original, tmp_path, keeps_run_directory
-):
-    options = "--exit-when-done", "--parallel-intervals", 1, "--failure-timeout", 2
-    options += () if keeps_run_directory else ("--store", f"sqlite://{tmp_path}/store.sqlite")
+def finish_ring_replay(bundle, directory, *options, exit_code=0):
+    """Replay on two machines until they exit. Returns the command's arguments, but --run-dir."""
+    options += "--exit-when-done", "--parallel-intervals", 1, "--failure-timeout", 2
     with ExitStack() as stack:
-        coordinator, url = start_coordinator(stack, original.bundle, tmp_path / "run", *options)
-        machines = [start_machine(stack, url, tmp_path / x, "--exit-when-done") for x in "ab"]
-        assert [item.wait(COMMAND_TIMEOUT_S) for item in (coordinator, *machines)] == [0, 0, 0]
-    run = tmp_path / ("run" if keeps_run_directory else "standby")
-    arguments = "coordinator", original.bundle, "--run-dir", run, "--listen", "127.0.0.1:0"
-    assert run_json_command(*arguments, *options)["verdict"] == "complete"
+        coordinator, url = start_coordinator(stack, bundle, directory / "run", *options)
+        machines = [start_machine(stack, url, directory / x, "--exit-when-done") for x in "ab"]
+        exit_codes = [item.wait(COMMAND_TIMEOUT_S) for item in (coordinator, *machines)]
+        assert exit_codes == [exit_code, 0, 0]
+    return "coordinator", bundle, "--listen", "127.0.0.1:0", *options
+
+
+@pytest.mark.parametrize("has_store", [False, True])
+def test_a_ring_replay_is_repeated_after_its_machines_have_exited(original, tmp_path, has_store):
+    options = ("--store", f"sqlite://{tmp_path}/store.sqlite") * has_store
+    arguments = *finish_ring_replay(original.bundle, tmp_path, *options), "--run-dir"
+    if has_store:
+        # A standby has no history, but a result or the mark that it has followed a leader.
+        for name in ("concluded", "followed"):
+            shutil.copytree(
+                tmp_path / "run", tmp_path / name, ignore=shutil.ignore_patterns("hist*")
+            )
+        (tmp_path / "followed/replay-result.json").unlink()
+        shutil.copy(original.bundle / "job.json", tmp_path / "followed" / FOLLOWED_JOB_FILE)
+        (tmp_path / "run/replay-result.json").unlink()
+        for name in ("concluded", "followed"):
+            assert run_json_command(*arguments, tmp_path / name)["verdict"] == "complete"
+        assert "took no part" in run_command(*arguments, tmp_path / "new", exit_code=2).stderr
+        assert not (tmp_path / "new/replay-result.json").exists()
+    assert run_json_command(*arguments, tmp_path / "run")["verdict"] == "complete"
+
+
+def test_a_ring_replay_repeats_a_mismatch_that_only_its_store_has(ended, tmp_path):
+    """So it is for a killed leader, if its standby has found the mismatch."""
+    forge_ledger(ended.bundle, 30, weights_hash="1" * 64)
+    (directory := tmp_path / "replay").mkdir()
+    options = "--store", f"sqlite://{directory}/store.sqlite"
+    arguments = finish_ring_replay(ended.bundle, directory, *options, exit_code=4)
+    (directory / "run/replay-result.json").unlink()
+    result = run_json_command(*arguments, "--run-dir", directory / "run", exit_code=4)
+    assert (result["verdict"], result["first_differing_step"]) == ("mismatch", 30)
+
+
+def test_a_ring_replay_repeats_its_overflow_without_its_result(tmp_path):
+    (job := tmp_path / "job.toml").write_text(OVERFLOWING_JOB)
+    run_command("train", job, "--run-dir", tmp_path / "trained", "--threads", 1, exit_code=3)
+    run_command("export", tmp_path / "trained", "--output", bundle := tmp_path / "bundle")
+    step = append_ledger_step(bundle)
+    arguments = finish_ring_replay(bundle, tmp_path, exit_code=4)
+    expected = json.loads((path := tmp_path / "run/replay-result.json").read_text())
+    assert (expected["verdict"], expected["first_differing_step"]) == ("mismatch", step)
+    path.unlink()  # as after a kill before its write
+    assert run_json_command(*arguments, "--run-dir", tmp_path / "run", exit_code=4) == expected
 
 
 def test_a_repeated_ring_replay_reports_no_results_of_other_validation_rows(original, tmp_path):

@@ -10,18 +10,20 @@ from msgspec.structs import replace
 
 from exactring.cluster.coordinator.candidate import Candidate
 from exactring.cluster.coordinator.finished_outputs import VOTER_TIMEOUT_FACTOR, FinishedOutputs
+from exactring.cluster.coordinator.job_guard import FOLLOWED_JOB_FILE
 from exactring.cluster.coordinator.storage import CoordinatorStorage, EventLog
 from exactring.cluster.settings import CoordinatorSettings, RunSettings
 from exactring.cluster.status import Status
 from exactring.cluster.store.backend import StoreError
 from exactring.cluster.store.election import POLL_INTERVAL_S
 from exactring.cluster.validation_log import add_logged_results
-from exactring.datasets.regular_files import read_regular_file
-from exactring.errors import MismatchError
+from exactring.datasets.regular_files import InvalidFileError, read_regular_file
+from exactring.errors import InputError, MismatchError
 from exactring.storage.commit_record import CommitRecord, Failure
 from exactring.storage.directories.run_directory import REPLAY_RESULT_FILE
 from exactring.system.background import start_daemon_call
 from exactring.system.decoding import DECODE_ERRORS
+from exactring.system.files import find_file
 
 
 class _StoredResult(msgspec.Struct):
@@ -40,7 +42,8 @@ async def wait_for_finished_replay(
     """Return if a leader lacks its voters, and the store has the replay's last step.
 
     A step is stored only if it has matched the bundle, and no voter can have a later one. The last
-    step is also the one before an overflow, or before a mismatch that this directory has recorded.
+    step is also the one before an overflow, or before a mismatch that a leader has recorded.
+    A directory that took no part in that replay gets a refusal, since it would sign others' work.
     """
     run = settings.run
     timeout_s = VOTER_TIMEOUT_FACTOR * run.options.failure_timeout_s
@@ -59,7 +62,10 @@ async def wait_for_finished_replay(
             if record and record.settings_hash == run.hash_settings():
                 is_last_step, failure = record.step == run.options.until_step, record.failure
                 if not (is_last_step or failure):
-                    failure = await asyncio.to_thread(_read_mismatch, settings, record)
+                    failure = await _read_mismatch(settings, storage, record)
+                has_ended = is_last_step or failure
+                if has_ended and not await _has_taken_part(settings, storage, record):
+                    return _build_refusal(settings, record)
                 events = await event_log.read_lines()
                 status = _build_status(run, record, events)
                 if failure:
@@ -77,17 +83,49 @@ async def wait_for_finished_replay(
         deadline_s = time.monotonic() + timeout_s
 
 
-def _read_mismatch(settings: CoordinatorSettings, record: CommitRecord) -> Failure | None:
+async def _has_taken_part(
+    settings: CoordinatorSettings,
+    storage: CoordinatorStorage,
+    record: CommitRecord,
+) -> bool:
+    """Return whether this directory has led the replay of record, followed it or concluded it."""
+    mirrored = await storage.read_mirror_record()
+    has_followed = await asyncio.to_thread(find_file, settings.run_directory / FOLLOWED_JOB_FILE)
+    if has_followed or (mirrored and mirrored.run_id == record.run_id):
+        return True
+    return await asyncio.to_thread(_read_result, settings, record) is not None
+
+
+def _build_refusal(settings: CoordinatorSettings, record: CommitRecord) -> Status:
+    reason = (
+        f"--store has a replay of this bundle that has ended at step {record.step}, and --run-dir "
+        f"{settings.run_directory} took no part in it; its result is in the directory of its "
+        "leader. To replay again, use another --store, or another name in it"
+    )
+    return Status(state="failed", exit_code=InputError.exit_code, reason=reason)
+
+
+async def _read_mismatch(
+    settings: CoordinatorSettings, storage: CoordinatorStorage, record: CommitRecord
+) -> Failure | None:
     """A record has no mismatch, since other machines may compute that step correctly."""
+    result = await asyncio.to_thread(_read_result, settings, record)
+    if result and result.verdict == "mismatch":
+        return Failure(MismatchError.exit_code, result.message)
+    outcome, expected = await storage.read_outcome(), (record.public_run_id, record.step)
+    is_mismatch = outcome is not None and outcome.exit_code == MismatchError.exit_code
+    if outcome and is_mismatch and (outcome.run_id, outcome.saved_step) == expected:
+        return Failure(outcome.exit_code, outcome.reason or "")  # another leader has found it
+    return None
+
+
+def _read_result(settings: CoordinatorSettings, record: CommitRecord) -> _StoredResult | None:
+    """Return this directory's result if it is of the bundle, and of the step of record."""
     bundle, path = settings.run.replayed_bundle, settings.run_directory / REPLAY_RESULT_FILE
-    with suppress(OSError, *DECODE_ERRORS):
+    with suppress(FileNotFoundError, InvalidFileError, *DECODE_ERRORS):
         result = msgspec.json.decode(read_regular_file(path), type=_StoredResult)
-        is_current = bundle and (result.bundle_hash, result.saved_step) == (
-            bundle.bundle_hash,
-            record.step,
-        )
-        if is_current and result.verdict == "mismatch":
-            return Failure(MismatchError.exit_code, result.message)
+        if bundle and (result.bundle_hash, result.saved_step) == (bundle.bundle_hash, record.step):
+            return result
     return None
 
 
