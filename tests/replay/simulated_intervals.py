@@ -45,8 +45,8 @@ def build_run(interval_count, max_parallel_count=None, is_one_host=False, **opti
 
 
 class SimulatedMachine:
-    def __init__(self, name, find_mismatch=lambda step: None, **fields):
-        self.name, self.find_mismatch = name, find_mismatch
+    def __init__(self, name, find_mismatch=lambda step: None, disk_id=None, **fields):
+        self.name, self.find_mismatch, self.disk_id = name, find_mismatch, disk_id or name
         self.fields = {"worker_count": 1, "thread_count": 8, "memory_bytes": 32 << 30} | fields
         self.reports, self.steps = {}, {}  # by task
         self.computed_steps, self.assignments = [], []
@@ -58,7 +58,7 @@ class SimulatedMachine:
         for task, report in self.reports.items():
             if report.is_running:
                 self.reports[task] = self.run_step(task, report)
-        machine_id, tasks = MachineId(self.name, self.name), list(self.reports.values())
+        machine_id, tasks = MachineId(self.name, self.disk_id), list(self.reports.values())
         reply = scheduler.handle_report(
             MachineReport(machine=machine_id, tasks=tasks, **self.fields), now_s
         )

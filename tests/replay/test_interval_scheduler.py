@@ -183,3 +183,22 @@ def test_a_machine_does_not_confirm_its_own_mismatch_after_a_restart():
     tick = run_ticks(restarted, [faulty], tick_count=3)  # it reconnects first
     run_ticks(restarted, [faulty, SimulatedMachine("healthy")], tick)
     assert restarted.describe_state() == ("finished", None, 0)
+
+
+@pytest.mark.parametrize("order", [1, -1])
+def test_a_mismatch_is_confirmed_by_another_machine_from_the_same_disk_image(order):
+    def find_mismatch(step):
+        return Mismatch(step, "differs", "same") if step == 3 else None
+
+    faulty = SimulatedMachine("faulty", find_mismatch, disk_id="image")
+    healthy = SimulatedMachine("healthy", disk_id="image")
+    scheduler = create_scheduler(build_run(1))
+    run_ticks(scheduler, [faulty, healthy][::order])
+    assert scheduler.describe_state() == ("finished", None, 0)
+
+
+def test_a_renamed_machine_continues_from_its_snapshot():
+    scheduler = create_scheduler(build_run(1))
+    tick = run_ticks(scheduler, [SimulatedMachine("before", disk_id="disk")], tick_count=10)
+    run_ticks(scheduler, [renamed := SimulatedMachine("after", disk_id="disk")], tick)
+    assert renamed.computed_steps == list(range(9, 21))

@@ -4,6 +4,8 @@ import math
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 
+from msgspec.structs import replace
+
 from exactring.cluster import sizing
 from exactring.cluster.coordinator.done_delivery import ACKNOWLEDGEMENT_TIMEOUT_FACTOR
 from exactring.cluster.settings import RunSettings
@@ -18,7 +20,7 @@ from exactring.replay.intervals.messages import (
 )
 from exactring.replay.intervals.progress import MAX_ATTEMPT_COUNT, Interval, Progress
 from exactring.storage.checkpoints.manifest import hash_manifest
-from exactring.storage.commit_record import CheckpointId
+from exactring.storage.commit_record import CheckpointId, MachineId
 
 MIN_POLL_INTERVAL_S = 0.2
 POLL_INTERVAL_PER_MACHINE_S = 0.01  # so that all machines send 100 reports a second at most
@@ -72,6 +74,8 @@ class Scheduler:
         self._started_at_s = math.inf
         self._expects_machines = is_restart and not run.intervals.is_one_host
         self._lost_machines: dict[str, Machine] = {}  # by disk id
+        self._names: dict[str, list[str]] = {}  # by disk id, in the order of their first reports
+        self._cloned_disk_ids: set[str] = set()
         self._input_errors: dict[str, str] = {}  # by disk id, until that machine computes a step
         self.computed_step_count = 0  # by all machines; a step counts for its leading copy only
         self._leading_steps: dict[Task, int] = {}
@@ -151,6 +155,7 @@ class Scheduler:
     def handle_report(self, report: MachineReport, now_s: float) -> Reply:
         """Record the results in report. The caller must store the progress before it replies."""
         self.advance_clock(now_s)
+        report = replace(report, machine=self._separate_clone(report.machine))
         machine = Machine(report, now_s, self._count_slots(report))
         self.machines[machine.disk_id] = machine
         for item in report.tasks:
@@ -185,6 +190,20 @@ class Scheduler:
                 self._lost_machines[machine.disk_id] = self.machines.pop(machine.disk_id)
                 if not machine.knows_end:
                     self._log_event("machine_lost", {"machine": machine.report.machine.name})
+
+    def _separate_clone(self, machine: MachineId) -> MachineId:
+        """Give each further machine from one disk image its own disk id.
+
+        A renamed machine keeps its id. It is no clone, since its earlier name does not return.
+        """
+        names = self._names.setdefault(machine.disk_id, [])
+        if machine.name not in names:
+            names.append(machine.name)
+        elif machine.name != names[-1]:
+            self._cloned_disk_ids.add(machine.disk_id)
+        if machine.disk_id in self._cloned_disk_ids and machine.name != names[0]:
+            return MachineId(machine.name, f"{machine.disk_id}/{machine.name}")
+        return machine
 
     def _record_input_error(self, machine: Machine) -> None:
         name, reason = machine.report.machine.name, machine.report.input_error
