@@ -24,6 +24,6 @@ Now no claim excuses an excluded record whose row still has its cells (`blank_ro
 1. Up to commit 38c67b3, a lineage had only an exclusion's column and count. If no hidden record shares its cell in that column with an included one, then `--exclude-value COLUMN=...` with those cells gives exactly that bundle. The lineage then shows an exclusion on the column, and `rebuild` says that it was not checked. Equal cells within a chunk refute the claim. They are not compared across chunks, since a forger would name a column of identifiers anyway.
 2. If each hidden record has a missing label, or a missing cell or a placeholder like `deleted` in the column of a recorded exclusion, the file is also the result of blanking those cells in an original that the exclusion selected. The lineage has only that original's hash, which nobody can refute.
 
-**Test.** In tests/audit/test_unrecorded_input.py: `test_an_unrecorded_exclusion_is_a_mismatch`, and `test_no_claim_excuses_an_unrecorded_exclusion` for formats 2 to 4. The two open cases are in test_known_audit_issues.py.
+**Test.** In tests/audit/test_unrecorded_input.py: `test_an_unrecorded_exclusion_is_a_mismatch`, and `test_no_claim_excuses_an_unrecorded_exclusion` for formats 2 to 4. The two open cases are in test_known_audit_issues.py. test_equal_histories.py builds the honest and the forged history of each, and compares their bytes.
 
 **Cost.** `rebuild` matches the keys of the excluded rows a second time. Not timed. A record whose key was replaced by another plausible key no longer counts as erased; its cell must be blanked.

@@ -10,6 +10,9 @@
 | 4 | `10:30` was edited to `11:30`; or `11:30:00` was converted to it. Both of the column's hashes differ from the file's in either history | A warning that names the column |
 | 5 and 6 | `123456789012` was converted to `1.23457E+11`; or `999999999999` was edited to it | A warning that names the column and the range of records |
 
+Some edits leave no trace at all: `123456789012` edited to `123457000000` and then saved by a spreadsheet gives the bytes of the unedited file, for one bundle. So no hash can refuse every such edit and accept the conversion.
+tests/audit/test_equal_histories.py shows that, and that an edit beside a conversion changes only three hashes of the destroyed original.
+
 In the last row, the digest differs either way. Refuting the conversion means trying a million originals for each such cell, in all combinations.
 A new hash of normalized cells would refuse some edits beside a lossless conversion, but could not close the gap: it must be equal for all that a tool may merge, and whoever edits can write the new value in a lossy form. [Reader version 4 tried that](../cell-hashes.md), and each normalization hid edits without any message.
 Refusing every difference would refuse an erasure with a spreadsheet or pandas, after which no original is left.
