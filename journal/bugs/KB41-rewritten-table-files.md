@@ -12,9 +12,7 @@
 
 We wanted a sum that ignores the order to decide the last point. The stored sums are weighted by the index, and released bundles could not have a new one.
 
-**No fix exists** for rebuilding from reordered rows after a vacuum. The order determines the dataset hash and the weights. Take two tables with the same rows in different orders, and let a `merge` or an overwrite give both the same file; the earlier files are vacuumed.
-The tables are then equal, including the statistics in their logs. The two bundles hold no record, and differ only in hashes and weights, so the order of a range of 512 or more rows could only be found by trying orders.
-The same holds for the order of merged files whose statistics are equal or have expired. Where they are not, a search might assign the rows; it was not built, because deltalake also reorders the rows within a large file.
+Merged files got [their own fix](KB41-merged-table-files.md), which also has the proof for reordered rows.
 
 **Test.** In tests/audit/test_snapshot_workflow.py: `test_later_iceberg_snapshot_may_rewrite_one_file_in_each_commit`, `test_files_that_one_commit_rewrote_are_paired_by_their_counts_of_rows` and `test_only_a_rewrite_that_shows_an_edit_is_a_mismatch`. The open case is `test_later_version_may_reorder_the_rows_of_a_rewritten_file`.
 

@@ -113,9 +113,8 @@ def test_later_version_may_rewrite_each_file_without_its_excluded_records(
     DeltaTable(root).vacuum(0, dry_run=False, enforce_retention_duration=False)
     version = DeltaTable(root).version()
     # One commit for several files merges them.
-    with nullcontext() if keys_per_commit == 1 else pytest.raises(InputError, match="merged or"):
-        result = rebuild_dataset(bundle, root, tmp_path / "rebuilt", snapshot=version)
-        assert len(result.unmatched_sources) == len(parts)
+    result = rebuild_dataset(bundle, root, tmp_path / "rebuilt", snapshot=version)
+    assert len(result.unmatched_sources) == len(parts)
 
 
 def test_files_that_one_commit_rewrote_are_paired_by_their_counts_of_rows(tmp_path):

@@ -409,6 +409,26 @@ def test_a_positive_label_is_no_placeholder_whatever_the_options_say(
         rebuild_dataset(bundle, source, tmp_path / "rebuilt")
 
 
+@pytest.mark.parametrize(
+    "options", [{"format_version": 3}, {"format_version": 4}, {"label": ["default", "prepaid"]}]
+)
+def test_a_negative_label_is_no_placeholder(tmp_path, options):
+    rows = build_rows(0).set_column(3, "default", [["+", "late"] * 20])
+    source = write_rows(tmp_path / "loans.csv", rows.append_column("prepaid", rows["default"]))
+    options = options | {"excluded_filters": [exclude_values("default", "")], "keys": ["id"]}
+    bundle = build_bundle(
+        tmp_path, source, positive_labels=["late"], excluded_rows=[(0, 1)], **options
+    )
+
+    def hide_exclusion(lineage):
+        lineage["dataset"]["options"]["excluded_rows"] = []
+        lineage["dataset"]["sources"][0]["is_substitute"] = True
+
+    edit_lineage(bundle, hide_exclusion)
+    with pytest.raises(MismatchError, match="excludes record 0 of"):
+        rebuild_dataset(bundle, source, tmp_path / "rebuilt")
+
+
 def test_a_row_without_any_of_several_targets_is_blank(tmp_path):
     rows = build_rows(0).append_column("prepaid", [[0, 1] * 20])
     source, filters = write_rows(tmp_path / "loans.csv", rows), [exclude_values("id", "L0")]

@@ -1,5 +1,6 @@
 """`rebuild`: a bundle's dataset from its source files."""
 
+import itertools
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import NamedTuple
@@ -16,7 +17,11 @@ from exactring.errors import InputError, MismatchError
 from exactring.ingest.dataset_output import check_dataset_output
 from exactring.ingest.options import Dialect
 from exactring.ingest.rebuild.claims import Claims, FalseLineageError, decode_options
-from exactring.ingest.rebuild.input_files import find_original_names, list_input_files
+from exactring.ingest.rebuild.input_files import (
+    find_original_names,
+    list_input_files,
+    read_recorded_statistics,
+)
 from exactring.ingest.rebuild.pairing import (
     MAX_PAIRING_COUNT,
     Pairing,
@@ -80,7 +85,9 @@ def rebuild_dataset(
         sources = locate_sources([source for source, _ in files], engine)
         files = [(source, item[1]) for source, item in zip(sources, files, strict=True)]
         matcher = SourceMatcher(lineage.sources, files, is_editable, engine, original_names)
+    tried: list[Pairing] = []
     for pairing in matcher.list_pairings():
+        tried.append(pairing)
         edited = [item.record for item in pairing if not item.is_identical]
         is_incomplete = any(item.record.included_count for item in pairing if not item.source)
         if edited and (is_incomplete or not (is_editable and any(x.source for x in pairing))):
@@ -97,6 +104,17 @@ def rebuild_dataset(
             0 if result.has_dataset_hash or (is_later and is_reordered is False) else len(messages)
         )
         messages.insert(index, _describe_failure(lineage, edited, result.error))
+    unmerged, merged_files = matcher.find_merged_files() if is_later else ([], [])
+    if merged_files:  # a wrong guess of their rows shows no edit, so only a success counts
+        from exactring.ingest.rebuild.merged_files import list_merged_pairings  # it needs pyroaring
+
+        statistics = read_recorded_statistics(merged_files[0].source, lineage.snapshots)
+        guesses = list_merged_pairings(unmerged, merged_files, statistics)
+        for guess in itertools.islice((x for x in guesses if x not in tried), MAX_PAIRING_COUNT):
+            result = _try_pairing(claims, guess, files, output_directory, worker_count, scheduler)
+            if isinstance(result, RebuildResult):
+                return result
+            tried.append(guess)
     if not matcher.is_exhaustive and (
         excluded.included_count < excluded.record_count or not edited
     ):
@@ -105,7 +123,7 @@ def rebuild_dataset(
             f"and the first {MAX_PAIRING_COUNT} fail; name only the partitions of the dataset. "
             f"The first: {messages[0]}"
         )
-    if is_later and all(reorderings) and (reorderings or matcher.find_merged_records()):
+    if is_later and all(reorderings) and (reorderings or merged_files):
         raise InputError(
             f"snapshot {snapshot} has rewritten source files, and may have merged or reordered "
             "their rows, so it can neither give the dataset nor show an edit; restore the "
@@ -157,6 +175,13 @@ def _try_pairing(
             raise FalseLineageError(
                 f"{omissions[0]}; {output_directory} has the bundle's dataset hash and can be "
                 "replayed, but the audit fails"
+            )
+        if isinstance(verifier, RebuildVerifier) and verifier.unhashed_columns:
+            raise InputError(
+                f"the snapshot has merged source files, and a dataset without exclusions has no "
+                f"hashes of its ignored columns {sorted(verifier.unhashed_columns)}, so an edit "
+                f"of those would not show; {output_directory} has the bundle's dataset hash and "
+                "can be replayed, but the audit needs the recorded snapshot"
             )
         names = [item.record.name for item in pairing if not item.is_identical]
         return RebuildResult(result.dataset_hash, result.manifest, names, verifier.list_warnings())

@@ -186,7 +186,8 @@ def _run_stages(
             rebuild.check_row_counts([x.source_index for x in read_plan.splits], row_counts)
         hashes = merge_split_hashes(read_plan, [x for s in scanned.scans for x in s.result.hashes])
         if rebuild:
-            hashes, account, key_types = rebuild.check_input(hashes), None, rebuild.get_key_types()
+            hashes = rebuild.check_input(hashes, list_retained_records(evidence))
+            account, key_types = None, rebuild.get_key_types()
             exclusions = rebuild.get_dataset_exclusions().exclusions
         else:
             account = account_exclusions(key_plan, read_plan, options, carried, evidence, warn)
@@ -222,8 +223,7 @@ def _run_stages(
         lineage = build_lineage(dataset_hash, hashes.sources, options, dialect)
         lineage = replace(lineage, snapshots=list_snapshots(sources))
         if rebuild:
-            retained = list_retained_records(evidence)
-            rebuild.check_dataset(directory, part_plan.part_directory, manifest, retained)
+            rebuild.check_dataset(directory, part_plan.part_directory, manifest)
             rebuild.check_excluded_records([x.result.unselected_records for x in scanned.scans])
             copy_dataset_exclusions(rebuild.get_dataset_exclusions(), directory)
             lineage = rebuild.complete_lineage(lineage)

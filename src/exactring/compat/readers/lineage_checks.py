@@ -40,6 +40,7 @@ from exactring.ingest.rebuild.blank_rows import (
     BlankedColumns,
     UnselectedRecord,
     find_first_unselected,
+    list_classes,
 )
 from exactring.ingest.rebuild.claims import build_retained_error, build_unerased_error
 from exactring.ingest.rebuild.exclusion_options import RecordedFilter
@@ -189,9 +190,9 @@ class LineageChecker:
                     column = chunk.take_rows(rows).get_column(name, rules)
                     items = [item for item in self._items if item.column == name]
                     rows = rows[~match_in_other_notations(column, items, self._readings.get(name))]
-        # The options may omit both, and are then completed from the manifest.
-        label, positive_labels = self._preprocessing.label, self._preprocessing.positive_labels
-        columns = BlankedColumns(self.column_names, label, positive_labels)
+        # The options may omit the label and its values, and then inherit them.
+        label, classes = self._preprocessing.label, list_classes(self._preprocessing)
+        columns = BlankedColumns(self.column_names, label, classes)
         if record := find_first_unselected(chunk, rows, start, rules, columns):
             self.unselected_records.add((record, chunk.source_name))
 
@@ -228,7 +229,7 @@ class LineageChecker:
         for index, column in sorted(self._job_only_records):
             raise build_retained_error(column, index, is_skipped=True)
         altered_names = self._visited_names - self._editable_names
-        for record, source, is_identical in self._pairing:
+        for record, source, is_identical, _ in self._pairing:
             if source and not is_identical and source.name in altered_names:
                 raise build_unerased_error(source, record.sha256)
         self._check_sidecars(directory)

@@ -1,6 +1,6 @@
 """The rows of erased records, which the exclusions that selected them may no longer select."""
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from contextlib import suppress
 from dataclasses import replace
 from typing import NamedTuple
@@ -8,7 +8,7 @@ from typing import NamedTuple
 import numpy as np
 import pyarrow.compute as pc
 
-from exactring.datasets.manifest import ValueRules
+from exactring.datasets.manifest import Preprocessing, ValueRules
 from exactring.errors import InputError
 from exactring.ingest.sources.chunk import Chunk, Mask, convert_to_mask
 from exactring.ingest.values.text import build_text_array, encode_texts, parse_texts
@@ -25,7 +25,7 @@ class BlankedColumns(NamedTuple):
 
     excluded_names: Sequence[str]  # those of the exclusions
     label: str | None  # without an exclusion it must be missing, since + may be a class
-    positive_labels: Sequence[str]
+    classes: Mapping[str, Sequence[str]]  # of list_classes; such a cell is no placeholder
     target_names: Sequence[str] = ()  # instead of label; all of them must be missing
 
 
@@ -34,6 +34,15 @@ class UnselectedRecord(NamedTuple):
 
     is_blank: bool  # first, so that min returns a record that was not erased, if there is one
     record_index: int
+
+
+def list_classes(preprocessing: Preprocessing) -> dict[str, list[str]]:
+    """Return by column the values that the manifest has for its targets."""
+    classes: dict[str, list[str]] = {}
+    for target in preprocessing.list_targets():
+        values = *target.positive_labels, *target.negative_labels, *filter(None, [target.event])
+        classes.setdefault(target.column, []).extend(values)
+    return classes
 
 
 def find_first_unselected(
@@ -55,7 +64,7 @@ def _match_blank_rows(chunk: Chunk, rules: ValueRules, columns: BlankedColumns) 
             is_match = convert_to_mask(texts.is_null())
             if name in columns.excluded_names:
                 matches = pc.match_substring_regex(texts, _BLANK_PATTERN, ignore_case=True)
-                classes = columns.positive_labels if name == columns.label else ()
+                classes = columns.classes.get(name, ())
                 is_literal = pc.is_in(texts, build_text_array([*rules.literal_values, *classes]))
                 is_match = is_match | (convert_to_mask(matches) & ~convert_to_mask(is_literal))
             is_blank |= is_match[codes]

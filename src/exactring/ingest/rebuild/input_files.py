@@ -9,7 +9,7 @@ from exactring.errors import InputError, MismatchError
 from exactring.ingest.sources import listing
 from exactring.ingest.sources.snapshots import delta_log
 from exactring.ingest.sources.snapshots.tables import FileSizeError, has_format
-from exactring.ingest.sources.snapshots.values import SnapshotChoice
+from exactring.ingest.sources.snapshots.values import FileStatistics, SnapshotChoice
 from exactring.ingest.sources.source import Source
 from exactring.object_store import parse_path
 
@@ -78,6 +78,20 @@ def find_original_names(
     paths = _list_paths(inputs)
     path = paths[min(listing.find_tables(paths))]  # --snapshot needs exactly one table
     return iceberg_history.find_original_names(path.absolute(), earlier, later)
+
+
+def read_recorded_statistics(
+    source: Source, recorded: Sequence[TableSnapshot]
+) -> dict[str, FileStatistics]:
+    """Return those of the recorded snapshot of the table that has source. Only Delta keeps them."""
+    assert source.snapshot_file is not None
+    snapshot = source.snapshot_file.snapshot
+    if [snapshot.format, *(item.format for item in recorded)] != ["delta", "delta"]:
+        return {}
+    from exactring.ingest.sources.snapshots import delta  # it needs deltalake
+
+    version = listing.parse_snapshot_id(recorded[0].snapshot_id)
+    return delta.read_statistics(parse_path(snapshot.location), version)
 
 
 def _list_paths(inputs: listing.Inputs) -> list[Path]:

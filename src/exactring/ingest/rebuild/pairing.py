@@ -29,6 +29,15 @@ class PairedSource(NamedTuple):
     record: SourceRecord
     source: Source | None  # None if the file was deleted
     is_identical: bool  # whether source has the recorded SHA-256 and deleted_count
+    is_merged: bool = False  # whether source has only some rows of its file
+
+
+class MergedFile(NamedTuple):
+    """A file of a table that has neither the name nor the hash of a recorded one."""
+
+    source: Source
+    actual: SourceRecord
+    row_count: int
 
 
 Pairing = list[PairedSource]  # in the order of the lineage
@@ -89,21 +98,30 @@ class SourceMatcher:
             if is_edited and (replacements := self._find_edited_files(chosen, unused)):
                 yield self._build_pairing(chosen | replacements)
 
-    def find_merged_records(self) -> list[SourceRecord]:
-        """Return the records that a later snapshot may have merged or split, which fit no file."""
+    def find_merged_files(self) -> tuple[Pairing, list[MergedFile]]:
+        """Pair the records by hash or name. Also return the files that may have the other records.
+
+        There are none if no record with included rows is left, or if the files have too few rows.
+        """
         names = {Path(item.name).name for item in self._actual}
         hashes = {item.sha256 for item in self._actual}
-        absent = [
-            item
-            for item in self._records
-            if item.included_count
-            and item.sha256 not in hashes
-            and Path(item.name).name not in names
-        ]
+        chosen = {
+            index: file_index
+            for group in self._groups.items()
+            for index, file_index in next(self._list_choices(*group)).items()
+            if self._records[index].sha256 in hashes
+            or Path(self._records[index].name).name in names
+        }
         recorded_names = {Path(item.name).name for item in self._records}
-        added = (self._actual[index] for index in self._substitutes)
-        row_count = sum(x.row_count or 0 for x in added if Path(x.name).name not in recorded_names)
-        return absent if row_count >= sum(item.included_count or 0 for item in absent) else []
+        files = [
+            MergedFile(self._files[index], item, item.row_count)
+            for index in self._substitutes
+            if (item := self._actual[index]).row_count
+            and Path(item.name).name not in recorded_names
+        ]
+        pairing = self._build_pairing(chosen)
+        absent_count = sum(x.record.included_count or 0 for x in pairing if x.source is None)
+        return pairing, files if 0 < absent_count <= sum(x.row_count for x in files) else []
 
     def _find_edited_files(self, chosen: _Choice, unused: list[int]) -> _Choice:
         """Return the files of unused that have the name of a record with an identical file.
@@ -152,7 +170,7 @@ class SourceMatcher:
             for index, candidates in found.items():
                 record = self._records[index]
                 if candidates := [
-                    i for i in candidates if _may_share_partition(record, self._actual[i])
+                    i for i in candidates if may_share_partition(record, self._actual[i])
                 ]:
                     self._groups[closest := self._find_closest(record, candidates)].append(index)
                     claimed.update(closest)
@@ -258,7 +276,7 @@ def _list_partitions(record: SourceRecord) -> tuple[str, ...]:
     return tuple(part for part in redact_source(record).name.split("/")[:-1] if "=" in part)
 
 
-def _may_share_partition(expected: SourceRecord, actual: SourceRecord) -> bool:
+def may_share_partition(expected: SourceRecord, actual: SourceRecord) -> bool:
     """The files may have been moved to or from a directory such as team=risk."""
     pairs = zip(_list_partitions(expected)[::-1], _list_partitions(actual)[::-1], strict=False)
     return all(a == b for a, b in pairs if a.partition("=")[0] == b.partition("=")[0])

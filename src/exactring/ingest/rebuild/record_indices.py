@@ -1,6 +1,6 @@
 """The global indices of the rows of files from which excluded records may have been deleted."""
 
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import replace
 from typing import NamedTuple
 
@@ -48,6 +48,7 @@ class RecordLocator(NamedTuple):
     recorded_rows: Int64Array = merge_ranges(
         []
     )  # the merged ranges of the lineage's --exclude-rows
+    classes: Mapping[str, Sequence[str]] = {}  # as in BlankedColumns
 
     @property
     def has_exclusions(self) -> bool:

@@ -19,7 +19,7 @@ from exactring.ingest.keys.added_tables import resolve_added_columns
 from exactring.ingest.keys.job_keys import match_job_items
 from exactring.ingest.keys.plan import CarriedExclusions
 from exactring.ingest.options import Dialect, normalize_name
-from exactring.ingest.rebuild.blank_rows import UnselectedRecord
+from exactring.ingest.rebuild.blank_rows import UnselectedRecord, list_classes
 from exactring.ingest.rebuild.cell_comparison import (
     Difference,
     clip_differences,
@@ -51,6 +51,7 @@ from exactring.ingest.rebuild.snapshot_files import (
     add_unread_counts,
     count_unread_files,
 )
+from exactring.ingest.sources.snapshots.values import decode_constants, decode_schema
 from exactring.ingest.sources.source import Source
 
 
@@ -71,6 +72,8 @@ class RebuildVerifier:
         self._sidecar_warnings: list[str] = []
         self._package_omissions: list[str] = []
         self._unproved_records: dict[int, int] = {}  # by the index in pairing
+        self._retained_records: Mapping[str, int] = {}
+        self.unhashed_columns: set[str] = set()  # of merged files that had no excluded record
 
     def get_carried_exclusions(self) -> CarriedExclusions:
         """Return those of the run's datasets. They select no rows here, and are only checked."""
@@ -88,6 +91,8 @@ class RebuildVerifier:
     def complete_lineage(self, lineage: DatasetLineage) -> DatasetLineage:
         """Add to the rebuilt dataset's lineage what only the original `prepare` could count."""
         original, sources = self.claims.lineage, [item.source for item in self._pairing]
+        if any(item.is_merged for item in self._pairing):  # a lineage names only whole files
+            return replace(original, exactring_version=lineage.exactring_version)
         counts = (
             replace(item, record_counts=(*itertools.compress(item.record_counts, sources),))
             for item in original.exclusion_counts
@@ -122,8 +127,12 @@ class RebuildVerifier:
             if total != layout.row_count:
                 raise MismatchError(f"{source.name} has {total} rows, expected {layout.row_count}")
 
-    def check_input(self, hashes: InputHashes) -> InputHashes:
-        """Compare the result of the scan. Returns it with the records that each file stands for."""
+    def check_input(self, hashes: InputHashes, retained_records: Mapping[str, int]) -> InputHashes:
+        """Compare the result of the scan. Returns it with the records that each file stands for.
+
+        retained_records has, by column, an included record that an exclusion of `prepare` selects.
+        """
+        self._retained_records = retained_records
         present = [(item, item.source) for item in self._pairing if item.source]
         layouts, sources = self.locator.layouts, []
         for (item, source), layout, actual in zip(present, layouts, hashes.sources, strict=True):
@@ -144,7 +153,7 @@ class RebuildVerifier:
         assert expected is not None
         actual_hashes = hashes.summarize_cells(expected.range_stops)
         self._differences = find_differences(expected, actual_hashes)
-        for (record, _, is_identical), source in present:
+        for (record, _, is_identical, is_merged), source in present:
             differences = self._list_differences(record)
             if is_identical:  # its hash does not cover its directory
                 names = {*map(normalize_name, source.partition_values)} & expected.columns.keys()
@@ -155,21 +164,14 @@ class RebuildVerifier:
             is_erasable = record.included_count != len(_get_records(record))
             if edits := [item for item in differences if item.is_edit or not is_erasable]:
                 raise MismatchError(self._describe_edits(edits))
-            if not is_erasable:
+            if not (is_erasable or is_merged):
                 raise build_unerased_error(source, record.sha256)
+            if not (is_erasable or expected.has_ignored_columns):
+                self.unhashed_columns |= _list_stored_columns(source) - expected.columns.keys()
         return hashes._replace(sources=sources)
 
-    def check_dataset(
-        self,
-        directory: Path,
-        part_directory: Path,
-        manifest: Manifest,
-        retained_records: Mapping[str, int],
-    ) -> None:
-        """directory has manifest, and part_directory the tasks' parts of its key files.
-
-        retained_records has, by column, an included record that an exclusion of `prepare` selects.
-        """
+    def check_dataset(self, directory: Path, part_directory: Path, manifest: Manifest) -> None:
+        """directory has manifest, and part_directory the tasks' parts of its key files."""
         claims = self.claims
         if (dataset_hash := hash_manifest(manifest)) != claims.lineage.dataset_hash:
             cause = f"; {describe_differences(self._differences)} differ" * bool(self._differences)
@@ -178,7 +180,7 @@ class RebuildVerifier:
                 f"{claims.lineage.dataset_hash}{cause}"
             )
         self.is_finished = True
-        for column, index in sorted(retained_records.items(), key=lambda item: item[1]):
+        for column, index in sorted(self._retained_records.items(), key=lambda item: item[1]):
             raise build_retained_error(
                 column, index, claims.skipped.build_mask(index, index + 1)[0]
             )
@@ -202,7 +204,7 @@ class RebuildVerifier:
         items = sorted((item for part in unselected for item in part.items()), reverse=True)
         found = {indices[source_index]: record for source_index, record in items}
         layouts, stop_index = dict(zip(indices, self.locator.layouts, strict=True)), 0
-        for index, (record, _, is_identical) in enumerate(self._pairing):
+        for index, (record, _, is_identical, _) in enumerate(self._pairing):
             records, row = _get_records(record), found.get(index)
             excluded_count = len(records) - (record.included_count or 0)
             recorded_count = self._count_recorded_exclusions(index)
@@ -250,6 +252,13 @@ class RebuildVerifier:
         """
         if not (self._differences and (hashes := self.claims.lineage.cell_hashes)):
             return None
+        # Files that have rows only for the included records have none that an exclusion selects.
+        items = zip((x for x in self._pairing if x.source), self.locator.layouts, strict=True)
+        if self._retained_records and all(
+            item.is_identical or layout.row_count == item.record.included_count
+            for item, layout in items
+        ):
+            return False
         counts = Counter(item.start for item in self._differences)
         filled_counts = sum(
             np.frombuffer(entries, RANGE_ENTRY)["filled_count"] > 0
@@ -296,7 +305,7 @@ class RebuildVerifier:
         """A range may span several files without their hash, and then names each of them."""
         found = [x for x in self._differences if any(_has_difference(x, edit) for edit in edits)]
         names, differences = list[str](), list[Difference]()
-        for record, source, is_identical in self._pairing:
+        for record, source, is_identical, _ in self._pairing:
             records = _get_records(record)
             if source and not is_identical and record.included_count:
                 clipped = clip_differences(found, records.start, records.stop)
@@ -329,6 +338,14 @@ def _has_difference(outer: Difference, inner: Difference) -> bool:
     return outer.column == inner.column and outer.start <= inner.start < outer.stop
 
 
+def _list_stored_columns(source: Source) -> set[str]:
+    """Return the normalized columns of a table's file, without those of its partition."""
+    assert source.snapshot_file is not None
+    constants = decode_constants(source.snapshot_file.constants).column_names
+    names = {*decode_schema(source.snapshot_file.snapshot).names} - {*constants}
+    return set(map(normalize_name, names))
+
+
 def _get_records(record: SourceRecord) -> range:
     return range(*record.records or (0, 0))
 
@@ -359,7 +376,7 @@ def _locate_records(
     claims: Claims, pairing: Pairing, worker_count: int | None, scheduler: str | None
 ) -> RecordLocator:
     """A file's count of rows shows whether its excluded records were deleted, or only blanked."""
-    for record, source, _ in pairing:
+    for record, source, *_ in pairing:
         if source is None and record.included_count:
             raise MismatchError(f"{record.name!r} had {record.included_count} included records")
     present = [(item, item.source) for item in pairing if item.source]
@@ -367,7 +384,7 @@ def _locate_records(
     for keeps_blank_rows in sorted({claims.lineage.keeps_blank_rows, True}):
         counts = iter(count_rows(claims, edited, keeps_blank_rows, worker_count, scheduler))
         layouts, rank = [], 0
-        for (record, _, is_identical), source in present:
+        for (record, _, is_identical, _), source in present:
             row_count = (record.row_count or 0) if is_identical else next(counts)
             records, included_count = _get_records(record), record.included_count or 0
             if row_count not in (len(records), included_count):
@@ -386,5 +403,6 @@ def _locate_records(
                 layouts[index] = layout._replace(stop_index=stop_index)
                 stop_index = layout.first_index if layout.row_count else stop_index
             recorded_rows = decode_exclusion_options(claims.lineage).merge_rows()
-            return RecordLocator(claims.excluded, layouts, keeps_blank_rows, recorded_rows)
+            classes = list_classes(claims.manifest.preprocessing)
+            return RecordLocator(claims.excluded, layouts, keeps_blank_rows, recorded_rows, classes)
     raise MismatchError(messages[0])

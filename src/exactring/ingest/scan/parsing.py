@@ -89,7 +89,7 @@ class ScanPlan:
         names = [x.name for x in self.key_plan.columns if x.compares_keys or x.excludes_missing]
         label = None if self.target_plan else self.label  # other targets may be missing
         targets = [name for name, _ in self.target_plan.list_parsers()] if self.target_plan else []
-        blanked = BlankedColumns(names, label, self.label_values.positive_labels, targets)
+        blanked = BlankedColumns(names, label, self.locator.classes, targets)
         return self.locator.find_unselected_record(chunk, match_rows, self.read_plan.rules, blanked)
 
     def select_records(

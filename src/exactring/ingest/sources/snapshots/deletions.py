@@ -31,6 +31,13 @@ def read_deleted_rows(file: SnapshotFile) -> Int64Array:
     return np.frombuffer(positions.to_array(), np.int64)
 
 
+def encode_deletions(positions: BitMap64) -> Deletions:
+    """Return them as an inline deletion vector, for a SnapshotFile without a uri."""
+    positions.run_optimize()
+    content = _BITMAP_MAGIC + positions.serialize()
+    return Deletions(format="delta", inline_bitmap=content, row_count=len(positions))
+
+
 @functools.lru_cache(_MAX_CACHED_FILE_COUNT)
 def _read_bitmaps(deletions: Deletions) -> dict[str, BitMap64]:
     """Return them by SnapshotFile.uri. One delete file of Iceberg may serve many data files."""

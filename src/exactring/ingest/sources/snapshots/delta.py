@@ -23,6 +23,7 @@ from exactring.ingest.sources.snapshots.delta_log import check_log, has_deletion
 from exactring.ingest.sources.snapshots.values import (
     DataFile,
     Deletions,
+    FileStatistics,
     Snapshot,
     SnapshotChoice,
     SnapshotFile,
@@ -68,6 +69,31 @@ def read_creation_time_ms(log: DeltaLog) -> int:
     with tempfile.TemporaryDirectory(prefix="exactring-") as name:
         log.copy_files(log.latest_version, copy := Path(name).resolve())
         return DeltaTable(copy.as_uri()).metadata().created_time or 0
+
+
+def read_statistics(root: Path, version: int) -> dict[str, FileStatistics]:
+    """Return them by file name, or none if the log of version has expired."""
+    with tempfile.TemporaryDirectory(prefix="exactring-") as name:
+        try:
+            DeltaLog(root).copy_files(version, copy := Path(name).resolve())
+            actions = _read_add_actions(DeltaTable(copy.as_uri(), version), copy, False)
+        except (DeltaError, ValueError):
+            return {}
+    statistics = {}
+    for action in actions.to_struct_array():
+        minima, maxima = (action.get(key) or {} for key in ("min", "max"))
+        # The log has only the milliseconds of a timestamp, and may round a decimal.
+        bounds = {
+            column: (minimum, maxima[column])
+            for column, minimum in minima.items()
+            if not (pa.types.is_timestamp(minimum.type) or pa.types.is_decimal(minimum.type))
+            and minimum.is_valid
+            and maxima[column].is_valid
+        }
+        partitions = [action["partition"].as_py()] if action.get("partition") else []
+        file_name = unquote(action["path"].as_py()).rpartition("/")[2]
+        statistics[file_name] = FileStatistics(partitions, bounds)
+    return statistics
 
 
 def _replay_copy(log: DeltaLog, version: int, copy: Path) -> Iterator[DataFile]:

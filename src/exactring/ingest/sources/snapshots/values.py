@@ -60,6 +60,13 @@ class DataFile(NamedTuple):
     snapshot_file: SnapshotFile
 
 
+class FileStatistics(NamedTuple):
+    """What a table's log has of a data file, also after that was vacuumed."""
+
+    partitions: list[dict[str, object]]  # the rows of its constants: one, or none
+    bounds: dict[str, tuple[pa.Scalar, pa.Scalar]]  # the minimum and maximum, by column name
+
+
 def build_field(
     name: str, data_type: pa.DataType, field_id: int | None, file_names: Sequence[str]
 ) -> pa.Field:

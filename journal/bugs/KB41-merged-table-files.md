@@ -1,0 +1,28 @@
+# `rebuild --snapshot` could not read files that a writer had merged
+
+**Found by** the independent tests of tables ([the earlier fix](KB41-rewritten-table-files.md)). After a compaction or one `delete` in several files, and a vacuum, it exited with 2. A second lead was that it also exited with 2, not 4, if an included record was deleted instead of the excluded one.
+
+**Cause.** A source could only be paired with a whole file. And a shift by one row changes most columns, like another order.
+
+**Fix.** A source may be a set of a file's rows, which the reader selects like a deletion vector. The hashes prove each guess, so a wrong one only costs time. Only a success counts: a failed guess says nothing about an edit.
+If rewritten files have only as many rows as included records, a row that an exclusion selects is exit code 4, since no order of those records has it.
+
+deltalake 1.8 does not merge in the recorded order. It wrote files of 40 to 6,000 rows one after the other in a random order, and interleaved the batches of files of 30,000 rows or more. So these searches were tried:
+
+| Search | Result |
+|---|---|
+| The orders, by counts of rows alone | 32 attempts cover the recorded order, and any order of four files. This remains for Iceberg, whose expired manifests take the bounds along, and for an expired Delta log |
+| Only ranges of rows within the minima and maxima of the Delta log; of those, first the ones that have the extremes | 30 files of 2,000 rows with random keys: the first attempt after a `delete`. After a compaction it found no division, since each source may or may not have lost its excluded row |
+| The same, first with all sources erased, then with none | The first attempt after both, also for 200 files of 500 rows, in 10 and 12 s |
+| For interleaved batches: all rows within a source's bounds | The first attempt for 6 files of 30,000 rows and 3 of 400,000, with ascending keys |
+| The same with random keys | **Failed**: nearly every row is within the bounds of every source, so there was no guess. Exit code 2 |
+
+**No fix exists for the rest**, which is a lost order: of interleaved batches whose bounds overlap, of over four files without statistics, or of rows. The order determines the dataset hash and the weights.
+`test_a_vacuumed_table_does_not_record_the_earlier_order_of_its_rows` builds two tables with one pair of rows swapped. After an overwrite and a vacuum, their data files have equal bytes and their logs equal sizes and statistics, and their datasets have different hashes.
+So the order could only come from the bundle. That has, by design, nothing for a single record: at most 128 SHA-256 digests for a column, each of at least 512 records, which can test an order and cannot give one. There are 20! orders already for 20 files or batches in one range.
+
+A dataset without exclusions has no hashes of its ignored columns, because the file's hash covers them. The merge destroys that file. So an edit of such a column beside a merge would not show, and the exit code stays 2, after the dataset is written.
+
+**Test.** tests/audit/test_merged_files.py, of which seven cases failed without the fix. The open case is `test_later_version_may_reorder_the_rows_of_a_rewritten_file`.
+
+**Cost.** A `rebuild --snapshot` of merged files reads each of them once for each of its sources, and may take 32 more attempts before exit code 2. Statistics are compared for at most 2^30 pairs of a row and a source. An edit or a deleted record in merged files is still exit code 2, unless too few rows remain.

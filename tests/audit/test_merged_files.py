@@ -1,0 +1,156 @@
+"""`rebuild --snapshot` after a writer has merged the recorded files, and they were vacuumed."""
+
+import json
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+from deltalake import DeltaTable, WriterProperties, write_deltalake
+
+from exactring.audit.rebuild import rebuild_dataset
+from exactring.datasets.manifest import MANIFEST_NAME
+from exactring.datasets.stored_lineage import read_dataset_lineage
+from exactring.errors import InputError, MismatchError
+from tests.support.audit.rebuild import JOB, ROW_COUNT, build_bundle, build_rows
+from tests.support.bundles import train_and_export
+from tests.support.exclusions import exclude_values
+from tests.support.ingest.snapshots import (
+    add_deletion_vector,
+    create_iceberg_table,
+    list_delta_actions,
+)
+
+ERASURE = {"excluded_filters": [exclude_values("id", "L3", "L50")]}
+UNCOMPRESSED = WriterProperties(compression="UNCOMPRESSED")  # the size then ignores the order
+
+
+def append_parts(root, parts, **options):
+    for rows in parts:
+        write_deltalake(root, rows, mode="append", **options)
+
+
+def remove_erased_rows(rows):
+    return rows.filter([key not in ("L3", "L50") for key in rows["id"].to_pylist()])
+
+
+def vacuum_table(root):
+    """Return the table's version."""
+    DeltaTable(root).vacuum(0, dry_run=False, enforce_retention_duration=False)
+    return DeltaTable(root).version()
+
+
+@pytest.mark.parametrize("is_erased", [False, True])
+def test_compacted_partitions_give_the_dataset(tmp_path, is_erased):
+    """deltalake writes the files of a partition in a random order."""
+    regions = [[["north", "south"][index % 2] for index in range(ROW_COUNT)]]
+    parts = [build_rows(number).append_column("region", regions) for number in range(13)]
+    append_parts(root := tmp_path / "loans", parts[:12], partition_by=["region"])
+    bundle = build_bundle(tmp_path, root, **ERASURE)
+    DeltaTable(root).optimize.compact()
+    if is_erased:
+        DeltaTable(root).delete("id in ('L3', 'L50')")
+    append_parts(root, parts[12:], partition_by=["region"])
+    result = rebuild_dataset(bundle, root, tmp_path / "rebuilt", snapshot=vacuum_table(root))
+    assert len(result.unmatched_sources) == 24
+
+
+def test_interleaved_batches_give_a_dataset_whose_own_bundle_rebuilds(tmp_path):
+    parts, configuration = (
+        [build_rows(x) for x in range(3)],
+        {"delta.enableDeletionVectors": "true"},
+    )
+    parts = [rows.set_column(1, "income", [np.arange(40) + 40 * i]) for i, rows in enumerate(parts)]
+    append_parts(root := tmp_path / "loans", parts, configuration=configuration)
+    bundle = build_bundle(tmp_path, root, **ERASURE)
+    batches = [rows[start : start + 8] for start in range(0, ROW_COUNT, 8) for rows in parts]
+    write_deltalake(root, rows := pa.concat_tables(batches).combine_chunks(), mode="overwrite")
+    [name] = [path.rpartition("/")[2] for path in DeltaTable(root).file_uris()]
+    [action] = [x for x in list_delta_actions(root, "add") if x["path"] == name]
+    add_deletion_vector(root, action, [rows["id"].to_pylist().index(x) for x in ("L3", "L50")])
+    expected = rebuild_dataset(bundle, root, tmp_path / "next/dataset", snapshot=4)
+    assert all("the same included records" in item for item in expected.warnings)
+    (tmp_path / "next/job.toml").write_text(JOB)
+    bundle = train_and_export(tmp_path / "next/job.toml", tmp_path / "next").bundle
+    assert rebuild_dataset(bundle, root, tmp_path / "again", snapshot=4) == expected
+    assert rebuild_dataset(bundle, root, tmp_path / "recorded").warnings == []
+
+
+@pytest.mark.parametrize(("file_count", "step"), [(12, 1), (3, -1)])
+def test_files_without_statistics_merge_in_order_or_are_few(tmp_path, file_count, step):
+    table = create_iceberg_table(root := tmp_path / "loans", build_rows(0).schema)
+    for number in range(file_count):
+        table.append(build_rows(number))
+    bundle = build_bundle(tmp_path, root, **ERASURE)
+    sources = read_dataset_lineage(tmp_path / "dataset").sources[::step]
+    rows = pa.concat_tables(pq.read_table(item.name) for item in sources)
+    table.overwrite(remove_erased_rows(rows))
+    snapshot = table.current_snapshot().snapshot_id
+    result = rebuild_dataset(bundle, root, tmp_path / "rebuilt", snapshot=snapshot)
+    assert len(result.unmatched_sources) == file_count
+
+
+@pytest.mark.parametrize("column", ["income", "note"])
+@pytest.mark.parametrize("options", [ERASURE, {}], ids=["exclusions", "none"])
+def test_an_edit_in_merged_files_never_passes(tmp_path, column, options):
+    append_parts(root := tmp_path / "loans", parts := [build_rows(0), build_rows(1)])
+    bundle, rows = build_bundle(tmp_path, root, **options), pa.concat_tables(parts).to_pydict()
+    rows[column][45] = {"income": rows["income"][46], "note": "edited"}[column]
+    write_deltalake(root, pa.table(rows), mode="overwrite")
+    with pytest.raises(InputError, match="merged"):
+        rebuild_dataset(bundle, root, tmp_path / "rebuilt", snapshot=vacuum_table(root))
+
+
+def test_without_exclusions_only_the_used_columns_of_merged_files_are_proved(tmp_path):
+    append_parts(root := tmp_path / "loans", [build_rows(0), build_rows(1)])
+    ignoring = build_bundle(tmp_path / "ignoring", root)
+    using = build_bundle(tmp_path / "using", root, ignore=[], keys=["id", "note"])
+    DeltaTable(root).optimize.compact()
+    version = vacuum_table(root)
+    assert (
+        len(rebuild_dataset(using, root, tmp_path / "a", snapshot=version).unmatched_sources) == 2
+    )
+    with pytest.raises(InputError, match=r"ignored columns \['note'\]"):
+        rebuild_dataset(ignoring, root, tmp_path / "b", snapshot=version)
+    assert (tmp_path / "b" / MANIFEST_NAME).exists()
+
+
+def test_the_deletion_of_another_record_than_the_excluded_one_is_a_mismatch(tmp_path):
+    """The file has the expected count of rows, and most of its columns differ."""
+    write_deltalake(root := tmp_path / "loans", build_rows(0))
+    bundle = build_bundle(tmp_path, root, excluded_filters=[exclude_values("id", "L3")])
+    DeltaTable(root).delete("id = 'L30'")
+    with pytest.raises(MismatchError):
+        rebuild_dataset(bundle, root, tmp_path / "rebuilt", snapshot=vacuum_table(root))
+
+
+def read_table_files(root):
+    """Return the table's files, without the random names and the times."""
+    names = {x["path"]: f"file-{i}" for i, x in enumerate(list_delta_actions(root, "add"))}
+    files = {names[path.name]: path.read_bytes() for path in root.glob("*.parquet")}
+    for path in root.glob("_delta_log/*.json"):
+        actions = [json.loads(line) for line in path.read_text().splitlines()]
+        files[path.name] = [
+            (kind, names[item["path"]], item["size"], json.loads(item.get("stats") or "{}"))
+            for action in actions
+            for kind in ("add", "remove")
+            if (item := action.get(kind))
+        ]
+    return files
+
+
+def test_a_vacuumed_table_does_not_record_the_earlier_order_of_its_rows(tmp_path):
+    """So no reader of the table can give both datasets. The bundle has no value by record."""
+    rows, tables, lineages = build_rows(0), [], []
+    rows = rows.set_column(1, "income", [np.arange(ROW_COUNT)])
+    for name, order in ("a", [0, 1]), ("b", [1, 0]):
+        order = [*range(10), *(10 + x for x in order), *range(12, ROW_COUNT)]
+        root = tmp_path / name / "loans"
+        write_deltalake(root, rows.take(order), writer_properties=UNCOMPRESSED)
+        build_bundle(tmp_path / name, root, excluded_filters=[exclude_values("id", "L3")])
+        write_deltalake(root, remove_erased_rows(rows).sort_by("id"), mode="overwrite")
+        vacuum_table(root)
+        tables.append(read_table_files(root))
+        lineages.append(read_dataset_lineage(tmp_path / name / "dataset"))
+    assert tables[0] == tables[1]
+    assert lineages[0].dataset_hash != lineages[1].dataset_hash
