@@ -166,7 +166,7 @@ After seed 41, a sentinel no longer counts as an earlier key in a file of new re
 | Wrong with a new shape, as copies of a tenth of the rows beside their originals | 798 | 256 | 256 |
 | Wrong with an earlier shape, which is the limit | 6,207 | 251 | 252 |
 
-The four new wrong weeks mask the excluded and the new records alike (`XXX007`), and leave all others. That is the input of the first row, and it has the warning. The test of such a mask now masks earlier keys,
+The rule for snapshots was [later undone](bugs/masked-erasures-pass-as-a-series.md). The four new wrong weeks mask the excluded and the new records alike (`XXX007`), and leave all others. That is the input of the first row, and it has the warning. The test of such a mask now masks earlier keys,
 and its old input is an expected failure. A window with a new series is the input of a renumbered file, so no rule on keys can accept one and refuse the other. Most other refusals are series that contain an excluded number, like `MG7`.
 
 **Deleting rules failed.** On seed 41, each check of `changes.py` was the only one to refuse some changed week: layouts 1,758, a contained value 56, shapes 8, an extended value 6, truncation 4 and rounding 1.

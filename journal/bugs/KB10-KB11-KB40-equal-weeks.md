@@ -17,14 +17,14 @@ so first weeks with and without that key give the same profile, and in the secon
 | A deletion upstream and one new loan | A replaced key | Accepted, with a warning |
 | A stray key `TMP-1` | A masked copy | The same |
 | A new series beside all earlier keys | Renumbered copies | The same |
-| A deletion upstream and a new series | The erased record moved into that series | The same |
-| A file of new records with a new series | The same | The same |
+| A file of new records with a new series | The erased record moved into that series | The same |
 | `Eva Bergman` is deleted, and `Eva Berg`, the shortest name so far, is new | Her name was truncated | The same |
 | She is deleted, and a longest name is new | She has a married name | The same |
 | She is deleted, and `eva.berg@example.com` is new | Her address has changed | The same |
 | New, larger amounts in a column of fractions of several sizes | Keys like `100021.01` that were renumbered, or copies of them | Accepted |
 | After a bundle of d4ffc713 or earlier: a second branch `MG`, for a sixth of the numbers of `LN` or for all | Copies under `MG` | Accepted |
 | After such a bundle: a second series of random keys | Hashed copies | Accepted |
+| A deletion upstream and a new series | The erased record moved into that series | Refused |
 | A new series in a rolling window | A renumbered file | Refused |
 | A new series in a panel | A portfolio that moved to new keys | Refused |
 | A new series `MG100000`, ... with the excluded number | Copies with a prefix | Refused |

@@ -8,9 +8,9 @@ Tests are below `tests/`. A quoted name is a pair of `support/ingest/equal_weeks
 |---|---|---|
 | A new key of an earlier shape | "growth, or a copy under the next number"; "deletion and growth, or a replaced key" | Comparing the other cells: [KB10](KB10-KB11-KB40-equal-weeks.md) |
 | Duplicates under a new shape, beside the originals | "new series, or renumbered copies"; "stray key, or a masked copy" | The same |
-| A new series | "deletion and a new series, ..."; "new records and a new series, ..." | The same |
+| A new series in a file of new records | "new records and a new series, ..." | The same |
 | A rare new length among names | "new short name, ..."; "new long name, ..."; "new short address, ..." | The same |
-| Refused: a series in a window or a panel | "series in a rolling window, ..."; "series in a panel, ..." | [Campaigns](../unexplained-key-layouts.md) |
+| Refused: a series after a deletion, in a window or in a panel | "deletion and a new series, ..."; "series in a rolling window, ..."; "series in a panel, ..." | [Campaigns](../unexplained-key-layouts.md); [accepting it after a deletion](masked-erasures-pass-as-a-series.md) was undone |
 | Refused: an excluded number under another prefix | "new branch, ..."; "series with the excluded number, ..."; "counter that reaches the excluded number, ..." | [Listing more affixes](ordinary-weeks-equal-changed-keys.md) |
 | The same for an earlier key, after a bundle of 0.2.0 | `test_bundle_of_reader_5_does_not_show_a_key_with_the_digits_of_an_excluded_one`. The file's SHA-256 could excuse only a file of which no byte has changed; that was not built | [Fixed after a dataset](new-released-dataset-lacks-companions.md) |
 | Refused: short counters at a round number | "counters that reach 10 in a window, ..."; "... in a panel, ..." | [Counting distinct numbers](ordinary-weeks-equal-changed-keys.md) |

@@ -20,6 +20,8 @@ since a long list of unmatched values says nothing about padding or counters. `t
 **The cost.** Unmatched values accumulate. So with a long list, the first week of a real series is refused unless it is twice as large as that list, and the exclusions must be restated once.
 Counting only last week's values would accept more, but not see an export that switches from deleting to masking all erased borrowers.
 
-**The remaining expected failure** has one lost record and a series of 49 rows. Its keys are those of the ordinary week "series after a deletion", apart from the letters and the count, so no rule on keys separates them.
-It takes a system that masks erased and new borrowers in one series. A wrong acceptance costs a cold start and a wrong refusal one restatement, which favors refusing. But the same system could
-reuse the old counter, which no rule sees either, and a user who knows of a new series would restate the exclusions without finding the one masked record. So that week stays accepted, with its warning.
+**The rule for snapshots was undone.** The review of changed tests found that it still accepted one lost record in a series of 49 rows, which 20c8de82 had refused. That is the input of an ordinary series after a deletion,
+but a wrong acceptance costs a cold start, and a wrong refusal one restatement. So an input with earlier keys is refused again: the case "mask that counts from 1" of `test_changed_week_is_refused`.
+In the campaign, that rule had accepted 191 of 223 such ordinary weeks. They now need one restatement, and no later week does (`test_series_after_a_deletion_needs_one_restatement`).
+
+**The remaining expected failure** is a file of only new records, which must need no option. Its series passes with a warning if it has over twice the lost rows.

@@ -94,7 +94,11 @@ CHANGED_WEEKS = {
     "renumbered copy": (NUMBERS, [NUMBERS, format_keys("MG{}", 1, 601)]),
     "renumbered part of a panel": (NUMBERS, [NUMBERS * 2, format_keys("MG{}", 1, 101)]),
     "further tokens": (NUMBERS, [NUMBERS, [*map("TK{}".format, SPARSE[:60])]]),
-    "mask that counts from 1": (NUMBERS, [[*format_keys("XXX{}", 0, 50), *NUMBERS[50:]]]),
+    "mask that counts from 0": (NUMBERS, [[*format_keys("XXX{}", 0, 50), *NUMBERS[50:]]]),
+    "mask that counts from 1": (
+        NUMBERS,
+        [[*delete_excluded_key(NUMBERS), *format_keys("XXX{}", 1, 50)]],
+    ),
     "one blank key in a panel": (NUMBERS, [[*NUMBERS * 2, ""]]),
     "one hashed key in a long panel": (NUMBERS[:60] * 12, [[*NUMBERS[:60] * 12, hash_key(1)]]),
     "one hashed key among stray ones": (
@@ -114,14 +118,6 @@ ORDINARY_WEEKS = {
     "backfill": (NUMBERS, [range(99_700, 100_000), NUMBERS]),
     "only a backfill": (NUMBERS, [range(99_700, 100_000)]),
     "series from 1": (NUMBERS, [NUMBERS, format_keys("MG{}", 1, 100)]),
-    "series after a deletion": (
-        NUMBERS,
-        [delete_excluded_key(NUMBERS), format_keys("MG{}", 1, 100)],
-    ),
-    "series with gaps beside uuids after a deletion": (
-        UUIDS,
-        [[*delete_excluded_key(UUIDS), *format_keys("AUTO-{}", 700_001, 701_000, 17)]],
-    ),
     "series in a file of new records": (
         [*NUMBERS, "UNKNOWN"],
         [[*range(100_600, 100_700), "UNKNOWN", *format_keys("MG{}", 1, 50)]],
@@ -183,6 +179,22 @@ def test_ordinary_week_is_accepted(preparer, name):
         assert prepare_week(preparer, files, ignore=["id"]) == expected
 
 
+@pytest.mark.parametrize("roles", [{"keys": ["id"]}, {"ignore": ["id"]}])
+@pytest.mark.parametrize(
+    ("keys", "series"),
+    [(NUMBERS, format_keys("MG{}", 1, 300)), (UUIDS, format_keys("AUTO-{}", 700_001, 706_000, 17))],
+)
+def test_series_after_a_deletion_needs_one_restatement(preparer, roles, keys, series):
+    key, kept = keys[EXCLUDED_INDEX], delete_excluded_key(keys)
+    prepare_week(preparer, [keys], key, **roles)
+    with pytest.raises(InputError, match="--lift-exclusion id"):
+        prepare_week(preparer, [kept, series[:60]], **roles)
+    assert prepare_week(preparer, [kept, series[:60]], key, lifted_exclusions=["id"], **roles) == []
+    for count in 60, 150, len(series):
+        assert prepare_week(preparer, [kept, series[:count]], **roles) == []
+    assert prepare_week(preparer, [keys, series], **roles) == [EXCLUDED_INDEX]
+
+
 @pytest.mark.parametrize("history", ["new", "carried", "deleted", "increment"])
 @pytest.mark.parametrize("series_count", [20, 50])
 def test_series_is_refused_if_it_may_be_the_masked_erasures(preparer, history, series_count):
@@ -194,15 +206,15 @@ def test_series_is_refused_if_it_may_be_the_masked_erasures(preparer, history, s
     kept = range(100_600, 100_900) if history == "increment" else kept
     files = [[*kept, *format_keys("ANON{:05}", 1, series_count + 1)]]
     values = {"new": erased, "carried": kept[:30]}.get(history, [])
-    if series_count > 2 * len(erased):
-        assert len(prepare_week(preparer, files, *values)) == 30 * (history == "carried")
+    if history == "increment" and series_count > 2 * len(erased):
+        assert prepare_week(preparer, files) == []
     else:
         with pytest.raises(InputError, match=REFUSAL):
             prepare_week(preparer, files, *values)
         expected = [*range(len(kept), len(kept) + series_count)]
         assert prepare_week(preparer, files, *erased, *files[0][len(kept) :]) == expected
         with pytest.raises(InputError, match=REFUSAL):
-            prepare_week(preparer, [[*files[0], *format_keys("ANON{:05}", 21, 41)]])
+            prepare_week(preparer, [[*files[0], *format_keys("ANON{:05}", 51, 71)]])
 
 
 @pytest.mark.parametrize(
@@ -281,7 +293,7 @@ def test_accepted_new_shape_causes_a_warning(preparer):
     ("keys", "later_keys"),
     [
         (NUMBERS, [*NUMBERS, *format_keys("MG{}", 1, 101)]),
-        (NUMBERS, [*delete_excluded_key(NUMBERS), *format_keys("XXX{}", 1, 50)]),
+        (NUMBERS, [*range(100_600, 100_700), *format_keys("XXX{}", 1, 50)]),
         (ADDRESSES[:15], [*ADDRESSES[10:15], ADDRESSES[16]]),
     ],
     ids=["renumbered duplicates", "excluded record in a new series", "key of a new length"],

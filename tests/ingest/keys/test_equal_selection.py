@@ -463,3 +463,16 @@ def test_allow_unmatched_keeps_the_profile_of_the_amounts_of_reader_5(preparer):
             prepare_week(preparer, [changed])
     assert prepare_week(preparer, [keys]) == [5]
     assert prepare_week(preparer, [keys[200:]]) == []
+
+
+@pytest.mark.parametrize(("value", "code"), [("0", "N"), ("1", "yes")])
+def test_letter_code_is_no_spelling_of_an_integer_beside_it(preparer, value, code):
+    prepare_week(preparer, [[0, 1, 5, 7]])
+    options, keys = {"preprocessing": preparer.output}, [value, code, f"00{value}", "5"]
+    dialect = Dialect(reader_version=5)
+    assert prepare_week(preparer, [keys], value, dialect=dialect, **options) == [0, 1, 2]
+    assert prepare_week(preparer, [[code, "5", "7"]], value, **options) == [0]
+    assert "excluded too" in str(preparer.result.warnings)
+    assert prepare_week(preparer, [keys], value, **options) == [0, 2]
+    assert "other keys and stay" in str(preparer.result.warnings)
+    assert prepare_week(preparer, [keys]) == [0, 2]

@@ -129,7 +129,6 @@ ACCEPTED = {
         [*FIRST_WEEK, *list_series(range(100))],
     ),
     "stray key, or a masked copy": build_pair(FIRST_WEEK, FIRST_WEEK, ["TMP-1"]),
-    "deletion and a new series, or a replaced key in it": build_pair(FIRST_WEEK, OTHERS, SERIES),
     "new records and a new series, or a replaced key in it": build_pair(
         FIRST_WEEK, list_records(range(600, 700)), SERIES
     ),
@@ -162,6 +161,7 @@ ACCEPTED = {
     ),
 }
 REFUSED = {
+    "deletion and a new series, or a replaced key in it": build_pair(FIRST_WEEK, OTHERS, SERIES),
     "series in a rolling window, or a renumbered file": (
         FIRST_WEEK,
         [*FIRST_WEEK[200:], *list_series(range(600, 800))],

@@ -1,7 +1,7 @@
 """Keys in a layout that the column never had are refused, unless something explains them.
 
 The explanations are variants of earlier keys, a counter, and chance. A new series passes only
-if it replaces neither excluded records nor other earlier keys (journal/unexplained-key-layouts.md).
+if each excluded record was found, or in a file of new records (journal/unexplained-key-layouts.md).
 """
 
 import functools
@@ -250,16 +250,14 @@ class LayoutComparison:
         return row_count <= 2 * lost_row_count or 2 * self._lost_count > len(self._current)
 
     def _are_added_series(self, groups: list[LayoutEvidence], missed_row_count: int) -> bool:
-        """Return whether groups are series with a new prefix that replace no earlier keys.
+        """Return whether groups are series with a new prefix in a file of new records.
 
-        A renumbering takes some earlier keys out of their layouts. A snapshot still has all of
-        them, apart from the excluded ones, and a file of new records has at most the sentinels.
+        Such a file has no earlier keys but the sentinels. In any other, an excluded record that is
+        absent may be in the series.
         """
         are_series = all(self._is_series(item) and _has_new_prefix(item) for item in groups)
         if self.has_repeated_keys or not (are_series and self._has_usual_keys):
             return False
-        if self._lost_count == 0:
-            return not self._may_replace(_count_rows(groups), missed_row_count)
         if _count_rows(groups) <= 2 * missed_row_count:
             return False
         has_one_key = any(item.min_number == item.max_number for item in groups)

@@ -51,6 +51,7 @@ class ColumnPlan(msgspec.Struct, frozen=True, kw_only=True):
     distinct: DigestTable = DigestTable()  # the digests of the variants that are other keys
     new_distinct: DigestTable = DigestTable()  # those that this input has beside a given key
     has_distinct_variants: bool = True  # false if 007 can only be the number 7
+    has_flag_variants: bool = False  # if so, N may be another key than 0 even then
     has_flag_letters: bool = False
     has_packed_months: bool = True  # false if 201012 may be a day
     has_given_dates: bool = False
@@ -143,7 +144,10 @@ def _list_value_candidates(column: ColumnPlan, keys: ColumnKeys) -> Iterator[_Ca
         indices = forms.key_indices[is_found]
         own = digest_texts(column.name, keys.keys.take(indices))
         is_exact = contains_rows(content, build_rows(forms.digests[is_found], own, False))
-        is_exact |= forms.is_exact[is_found] | (not column.has_distinct_variants)
+        is_exact |= forms.is_exact[is_found]
+        if not column.has_distinct_variants:
+            is_word = convert_to_mask(pc.ascii_is_alpha(keys.keys.take(indices)))
+            is_exact |= ~(is_word & column.has_flag_variants)
         yield _Candidates(VALUES, is_carried, indices, rows[is_found], is_exact)
 
 

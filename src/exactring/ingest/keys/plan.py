@@ -352,6 +352,7 @@ def _plan_column(
         excludes_missing=kept.excludes_missing or given.excludes_missing,
         distinct=DigestTable(content=kept.distinct.tobytes()),
         has_distinct_variants=not (stored.type == "integer" or is_amount),
+        has_flag_variants=plan.reads_all_key_cells and not is_amount,
         global_codes=() if name in plan.feature_kinds else (*list_global_codes(plan.rules, name),),
         given_sample=sample.tobytes(),
         has_earlier_forms=plan.reads_all_key_cells and bool(table or len(kept.lifted_rows)),

@@ -1,0 +1,11 @@
+# An excluded 0 also took the new code `N`
+
+**Found by** the independent test of input. A column of integer codes gained `N`. A new `--exclude-value channel=0` excluded 400 records instead of 200, without a warning.
+
+**Cause.** Among integers, padding distinguishes no keys, so each variant counted as the key itself. Flags like `N` are variants too.
+
+**Fix.** A variant of only letters follows the rule of text columns: it stays if the excluded spelling occurs beside it, and is printed either way. Reader 5 repeats its results.
+
+**Test.** `test_letter_code_is_no_spelling_of_an_integer_beside_it` in `tests/ingest/keys/test_equal_selection.py`.
+
+**Cost.** None.
