@@ -10,6 +10,10 @@
 | `commit/follower_never_exits` | It waits for `history.done` too. Waiting for `ended_epoch` in the machine record, it passes | `test_follower_exits_although_the_leader_dies_at_the_end` |
 | `hardware/damaged_best_record_blocks_commands` | `best/best.json` is no longer written: validations are in the coordinator's `events.jsonl`. With that file truncated, it passes | `test_a_lost_event_log_blocks_only_the_best_step_until_the_next_validation` |
 | `hardware/checker_flip_fails_job` | It exits 0 without a failed check, so that pass proves nothing. It flips the first of three copies of the sigmoid table, which no longer affects this job. With the third copy, one check fails, one machine is blamed and the job continues, as on d4ffc713 | `test_damaged_row_checker_fails_only_one_check` |
+| `review/hung_output_mount_blocks_exit` | It hangs `--output` before it starts the workers, and expects an export. The job pauses, as the manual says: see below. With the mount after the first saved step, as the script's own description has it, it passes with exit code 5 and three failed exports | `test_a_mount_that_hangs_at_the_end_gives_exit_code_5` |
+
+**The script for 13.5 is at fault, and it is no race.** A leader reads `--output` again once it has two machines, which this script starts only after its mount. The first guess, that the port opened before the term's first read, was wrong: waiting for that read changed nothing.
+The leader cannot omit the later read. In one history the hung directory is empty. In the other, a coordinator with another store has finished the job and written its bundle there while this one waited for machines. Both look alike until the mount answers, and in the second a new run would publish step 0 after the last step.
 
 ## All cluster scripts on 89653274
 

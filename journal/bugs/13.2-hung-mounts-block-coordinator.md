@@ -15,4 +15,4 @@ The independent test of this fix found that a full disk at `--output` had become
 
 **Cost.** A hung mount delays the start by up to 16 s for each option.
 
-A leader now reads `--output` again before it begins a run. So the script for 13.5 reaches an export only if that read precedes its mount. `test_a_mount_that_hangs_at_the_end_gives_exit_code_5` hangs it after the run's first record instead.
+A leader now reads `--output` again before it begins a run. So [the script for 13.5](../shared-scripts.md) no longer reaches an export.

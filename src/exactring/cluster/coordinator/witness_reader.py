@@ -81,9 +81,7 @@ class WitnessReader:
                 read = partial(self._read_records, path, None)
                 records = await _call_in_thread(read, FIRST_READ_TIMEOUT_S)
                 evidence.resumed_run_ids = {record.run_id for record in records}
-        while time.monotonic() < deadline_s and (
-            evidence.is_backup_unknown or (evidence.is_output_unknown and not evidence.has_bundle)
-        ):
+        while evidence.is_backup_unknown and time.monotonic() < deadline_s:
             await asyncio.sleep(TICK_INTERVAL_S / 10)
         return evidence
 
