@@ -16,7 +16,17 @@
 **Fix.** The launcher and up to two fork servers each import the program. A damaged one's workers fail the ordinary checks.
 Rank 0 checks the libraries before it reports a save. Damage that precedes the command is found by comparing the cached libraries and bytecode with direct reads.
 
-**Tests.** `tests/faults/test_shared_pages.py`, `tests/cluster/test_file_check.py`, `test_lost_fork_servers_are_replaced_and_none_outlives_the_command`.
+The independent test of this fix flipped bits above a loop device, and still got wrong hashes in four ways. It also found two regressions.
+
+| Case | Fix |
+|---|---|
+| Kernels were compiled from damaged bytecode, and stored, before the comparison | The compiler compares first. The damaged page is no longer evicted, which hid it from the other processes. |
+| A source without bytecode, or with stale bytecode | Such a source is compared too, and its bytecode is deleted after a difference. Comparing all sources took 2 s at a load of 60. |
+| A module that only the command imports | The whole package is compared. |
+| With an ignored SIGCHLD, a fork server restarted no worker | The launcher resets the signal. |
+| A fork server that could not start again paused the job forever | `train` exits with 1 after three attempts. |
+
+**Tests.** `tests/faults/test_shared_pages.py`, `tests/cluster/test_file_check.py`, and three in `tests/cli/test_train_command.py`.
 
 **Cost.** A tiny job until its first step, in three alternating runs on 32 cores with a load of 70 to 140. Memory is the peak PSS of all processes.
 
@@ -27,7 +37,7 @@ Rank 0 checks the libraries before it reports a save. Damage that precedes the c
 | 150, 3 | 38 to 39; 44 to 51 | 13 to 15; 17 to 25 | |
 
 The first version forked through one short-lived process for each worker, which took 50 ms instead of 16, and 56 processor seconds for 150 workers. One such process now serves all that are due.
-1,000 workers were not measured. With an unwritable kernel cache, each interpreter compiles the kernels.
+The check before a save reads 43 MB in 3 ms. 1,000 workers were not measured. With an unwritable kernel cache, each interpreter compiles the kernels.
 
 ## What remains
 
@@ -39,4 +49,5 @@ The same holds for the operating system's own pages, which no process can read.
 
 - With more than three machines, every third shares an interpreter. An error passes if it changes only values whose two computations both ran on such machines. One interpreter for each of 1,000 machines would need 195 GB.
 - The kernels are compiled once, and LLVM's 156 MB are not checked. Compiling twice would double the 135 s of a first start.
+- A dependency that only the command loads, such as PyArrow for a job's excluded values, is not compared. The caller of the API may have loaded gigabytes of other libraries.
 - A damaged page that the kernel evicts between its use and the check is read again intact.

@@ -15,5 +15,4 @@ The campaign also showed that an exception from a damaged table recurred in ever
 
 **Cost.** [The step](../gradient-checksum.md#cost). A new job's load takes twice as long. Each restart in `train` waits for 38 ms of processor time (one measurement).
 
-**Open.** In `train`, a flip in a library's page, or while the launcher imports a module. The launcher's check starts from what it has imported. One interpreter for each machine would cover the import but not the page cache, and was not built. The case `at-import` is an expected failure.
-A ledger entry is compared only at the next save, so a wrong one passes if every other worker loses its memory before that (by reading).
+**Later.** Two gaps remained: [the memory that `train` shares](KB14-shared-launcher.md), and [the ledger entry of a lone survivor](KB14-ledger-entry-of-one-survivor.md).

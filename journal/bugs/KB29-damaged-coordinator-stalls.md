@@ -15,4 +15,4 @@
 
 **Cost.** A refused message starts a process, at most every 10 s. The watchdog no longer counts while a save waits for a second zone.
 
-**Not covered.** A flipped flag such as `is_complete` ends the job early, as `stopped` with the right hashes, and the next start resumes it. Damage to the encoder of a message that only the coordinator sends is not detected (by reading).
+**Later.** [Flipped flags, and the names in the coordinator's own messages](KB29-flipped-flags-and-names.md).

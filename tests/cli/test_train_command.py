@@ -94,6 +94,36 @@ def test_lost_fork_servers_are_replaced_and_none_outlives_the_command(tmp_path, 
         assert train.wait() == 0 and not any(is_alive(child.pid) for child in descendants)
 
 
+def patch_launcher(tmp_path, monkeypatch, code):
+    condition = '"exactring.cluster.launch.launcher_process" in sys.orig_argv'
+    (tmp_path / "sitecustomize.py").write_text(f"import os, signal, sys\nif {condition}: {code}")
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=":")
+
+
+@pytest.mark.slow
+def test_workers_restart_although_the_caller_ignores_sigchld(tmp_path, monkeypatch, endless_job):
+    patch_launcher(tmp_path, monkeypatch, "signal.signal(signal.SIGCHLD, signal.SIG_IGN)")
+    with start_command("train", endless_job, "--run-dir", run := tmp_path / "run"):
+        wait_for_progress(run)
+        for _ in range(2):
+            os.kill(pid := list_pids(run, "worker")[-1], signal.SIGKILL)
+            wait_until(lambda pid=pid: len(set(list_pids(run, "worker")) - {pid}) == 2, 60)
+        wait_for_progress(run)
+
+
+@pytest.mark.slow
+def test_train_exits_if_no_fork_server_can_start_again(tmp_path, monkeypatch, endless_job):
+    marker = tmp_path / "removed"
+    patch_launcher(tmp_path, monkeypatch, f"os.path.exists({str(marker)!r}) and os._exit(1)")
+    with start_command("train", endless_job, "--run-dir", run := tmp_path / "run") as train:
+        wait_for_progress(run)
+        marker.touch()
+        for child in psutil.Process(train.pid).children()[0].children():
+            if "--fork-server" in child.cmdline():  # the server and its worker
+                child.kill()
+        assert train.wait(120) == 1
+
+
 @pytest.mark.parametrize(
     "how", ["SIGTERM", "stop", pytest.param("SIGINT to all", marks=pytest.mark.slow)]
 )

@@ -563,9 +563,9 @@ class Leader:
             self._send_done()
 
     def _has_stop_cause(self) -> bool:
-        """It reads none of the flags from which the state derives."""
+        """No single flag decides it."""
         state = self._state
-        if self._has_exit_request or state.stopped_at_unix_s is not None:
+        if (self._has_exit_request and state.is_exiting) or state.stopped_at_unix_s is not None:
             return True
         latest = state.publisher.latest if state.publisher else None
         if latest is None or state.recovery is None:

@@ -6,21 +6,26 @@ A flipped bit there reaches a worker and its checker alike, and stays after the 
 
 import ctypes
 import fcntl
+import importlib.util
 import mmap
 import os
+import struct
 import sys
-from collections.abc import Iterator
+import time
+import tomllib  # noqa: F401  # only the command loads the job file
 from contextlib import suppress
 from pathlib import Path
 
 import numpy as np
 
+import exactring
 from exactring.errors import ExactringError
 
 # Four fifths of the mapped bytes. No step calls them.
 _UNUSED_LIBRARIES = ("libllvmlite", "openblas", "libgfortran")
 _BLOCK_BYTES = 1 << 20
 _WORD_BYTES = 8
+_MAX_START_TIME_S = 600  # from a command's first import to the comparison
 _MAP_FAILED = ctypes.c_void_p(-1).value
 _mmap = ctypes.CDLL(None).mmap  # the module mmap would keep a descriptor for each library
 _mmap.restype = ctypes.c_void_p
@@ -49,14 +54,31 @@ class LibraryCheck:
 
 
 def compare_files_with_disk() -> None:
-    """Raise ExactringError if the cached copy of a loaded library or module is not the disk's."""
-    sizes = dict.fromkeys(_list_module_paths(), sys.maxsize) | _map_library_sizes()
+    """Raise ExactringError if the cached copy of a library or a module is not the disk's.
+
+    The damaged page stays, because other processes that have read it must find it too.
+    """
+    bytecode_paths = {path: importlib.util.cache_from_source(path) for path in _list_sources()}
+    sources = (path for path in bytecode_paths if _may_have_read(path, bytecode_paths[path]))
+    module_paths = *sources, *bytecode_paths.values()
+    sizes = dict.fromkeys(module_paths, sys.maxsize) | _map_library_sizes()
     with mmap.mmap(-1, _BLOCK_BYTES) as buffer:  # aligned, as O_DIRECT requires
         for path, byte_count in sizes.items():
             with suppress(OSError), open(path, "rb", buffering=0) as file:  # tmpfs has one copy
                 if not _equals_disk(file.fileno(), byte_count, buffer):
-                    os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+                    if path in bytecode_paths:
+                        with suppress(OSError):  # it may have been compiled from that page
+                            os.unlink(bytecode_paths[path])
                     raise _build_error(path)
+
+
+def _may_have_read(source_path: str, bytecode_path: str) -> bool:
+    """Return False if an import uses the bytecode, and that is older than this command."""
+    with suppress(OSError), open(bytecode_path, "rb", buffering=0) as file:
+        source, age_s = os.stat(source_path), time.time() - os.fstat(file.fileno()).st_mtime
+        header = struct.pack("<III", 0, int(source.st_mtime) % 2**32, source.st_size)  # PEP 552
+        return age_s < _MAX_START_TIME_S or file.read(16) != importlib.util.MAGIC_NUMBER + header
+    return True
 
 
 def _equals_disk(descriptor: int, byte_count: int, buffer: mmap.mmap) -> bool:
@@ -71,16 +93,19 @@ def _equals_disk(descriptor: int, byte_count: int, buffer: mmap.mmap) -> bool:
 
 def _build_error(path: str) -> ExactringError:
     return ExactringError(
-        f"{path} has changed in this host's memory, so no further step is saved. Repeat the "
-        "command to resume; if this error recurs, reinstall that file or restart the host"
+        f"{path} has changed in this host's memory, so no further step is saved. Reinstall that "
+        "file or restart the host, and repeat the command to resume"
     )
 
 
-def _list_module_paths() -> Iterator[str]:
+def _list_sources() -> list[str]:
+    """Return the loaded modules, and all of this package, since the command has loaded others."""
+    paths = set(map(str, Path(exactring.__file__).parent.rglob("*.py")))
     for module in list(sys.modules.values()):
         spec = getattr(module, "__spec__", None)
         if spec is not None and spec.has_location and spec.cached:
-            yield spec.cached if os.path.exists(spec.cached) else spec.origin
+            paths.add(spec.origin)
+    return sorted(paths)
 
 
 def _map_library_sizes() -> dict[str, int]:

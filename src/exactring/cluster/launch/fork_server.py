@@ -28,6 +28,7 @@ from exactring.errors import ExactringError
 
 SERVER_ARGUMENT = "--fork-server"
 REPLY_TIMEOUT_S = 30.0
+MAX_FAILED_START_COUNT = 3  # as after the removal of the installation
 MIN_CHECK_INTERVAL_S = 1.0  # between the checks of the modules, each of which takes 40 ms
 _MAX_MESSAGE_BYTES = 1 << 16
 _ADOPTION_POLL_INTERVAL_S = 0.005
@@ -40,6 +41,7 @@ class ForkServer:
 
     def __init__(self, module_name: str, environment: dict[str, str]) -> None:
         self._start_module = partial(start_module, module_name, [SERVER_ARGUMENT], environment)
+        self._failed_start_count = 0  # in a row
         adopt_orphans()
         self._start_process()
 
@@ -56,6 +58,9 @@ class ForkServer:
                 self._is_ready = bool(self._socket.recv(_MAX_MESSAGE_BYTES))
             except BlockingIOError:
                 raise OSError("its fork server is still starting") from None
+            self._failed_start_count = 0 if self._is_ready else self._failed_start_count + 1
+            if self._failed_start_count >= MAX_FAILED_START_COUNT:
+                raise ExactringError("a fork server fails at every start")
         self._socket.settimeout(REPLY_TIMEOUT_S)
         try:
             self._has_open_batch = True

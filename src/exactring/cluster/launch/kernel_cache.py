@@ -18,6 +18,7 @@ from typing import TYPE_CHECKING
 
 import exactring
 from exactring.cluster.processes import exit_with_parent, start_module
+from exactring.errors import ExactringError
 from exactring.system.locks import is_file_locked
 from exactring.system.resources import count_available_cores, read_available_memory_bytes
 
@@ -81,6 +82,7 @@ def _hash_sources() -> str:
 
 def _compile_missing_kernels(module_names: Sequence[str]) -> bool:
     """Return whether every compiler process succeeded, and every kernel is stored."""
+    from exactring.cluster.launch.file_check import compare_files_with_disk
     from exactring.kernels.jit import defer_compilation
 
     gc.set_threshold(GC_THRESHOLD)
@@ -88,6 +90,12 @@ def _compile_missing_kernels(module_names: Sequence[str]) -> bool:
     for name in module_names:
         importlib.import_module(name)
     missing_kernels = [kernel for kernel in kernels if not kernel.is_cached()]
+    if missing_kernels:
+        try:
+            compare_files_with_disk()  # a kernel would keep a flipped constant permanently
+        except ExactringError as error:
+            print(error, file=sys.stderr)
+            return False
     process_count = min(choose_process_count(), len(missing_kernels))
     pids = [_fork_compiler(missing_kernels) for _ in range(process_count - 1)]
     _compile_unclaimed_kernels(missing_kernels)

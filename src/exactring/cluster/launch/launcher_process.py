@@ -138,7 +138,8 @@ class Launcher:
                     child.spawn = partial(self._request_worker, interpreter_index - 1, request)
                 self._descriptions[child] = item.machine, item.data_directory
         DirectoryLock(self._coordinator_directory, PREDECESSOR_TIMEOUT_S).close()
-        fill_kernel_cache([WORKER_MODULE])
+        if not fill_kernel_cache([WORKER_MODULE]):
+            compare_files_with_disk()  # the imports below compile and store the missing kernels
         environment = {"EXACTRING_CACHE_DIR": str(find_cache_root())}
         for _ in range(interpreter_count - 1):
             self._servers.append(ForkServer(settings.launcher_module, environment))
@@ -261,6 +262,7 @@ def run_launcher(coordinator_main: Callable[..., Status], worker_main: Program) 
     parent_pid, previous_url = sys.argv[1:]
     exit_with_parent(int(parent_pid))
     signal.signal(signal.SIGINT, signal.SIG_DFL)  # no traceback for Ctrl-C during the compilation
+    signal.signal(signal.SIGCHLD, signal.SIG_DFL)  # a caller that ignores it would break waitpid
     try:
         configure_logging("launcher")
         if previous_url == SERVER_ARGUMENT:
