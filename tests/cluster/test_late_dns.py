@@ -6,6 +6,8 @@ from contextlib import ExitStack
 import pytest
 
 from exactring.cluster.network.addresses import find_routed_host
+from exactring.cluster.settings import WorkerSettings
+from exactring.cluster.worker.resources import Resources
 from tests.support.commands import (
     run_command,
     start_coordinator,
@@ -28,6 +30,8 @@ def resolve_late(host, *arguments, **options):
 class RouteProbe(socket.socket):
     def connect(self, address):
         super().connect(resolve_late(*address, self.family)[0][4])
+    def bind(self, address):
+        super().bind(resolve_late(*address, self.family)[0][4])
 socket.getaddrinfo, socket.gethostname = resolve_late, lambda: "pod.invalid"
 addresses.socket = types.SimpleNamespace(**vars(socket) | dict(socket=RouteProbe))
 addresses.ipaddress = types.SimpleNamespace(ip_address=lambda host: types.SimpleNamespace(
@@ -40,6 +44,14 @@ def test_a_route_inside_this_host_is_not_advertised():
         urls = [f"http://127.0.0.1:{listener.getsockname()[1]}"]
         assert find_routed_host("0.0.0.0", urls) is None
         assert find_routed_host("127.0.0.1", urls) == "127.0.0.1"
+
+
+def test_a_leader_on_another_network_does_not_change_the_advertised_address(tmp_path):
+    settings = WorkerSettings(
+        coordinator_urls=(), data_directory=tmp_path, machine="a", follows_route=True
+    )
+    resources = Resources(settings, None, None, None, routed_host="127.0.0.2")
+    assert resources.advertised_host == "127.0.0.1"
 
 
 @pytest.mark.slow

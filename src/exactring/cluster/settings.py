@@ -232,7 +232,7 @@ class WorkerSettings:
     host: str = "127.0.0.1"
     port: int = 0
     advertised_host: str | None = "127.0.0.1"  # None: chosen at each connection to a coordinator
-    follows_route: bool = False  # advertised_host holds only until the first connection
+    follows_route: bool = False  # advertised_host holds only while this machine has that address
     dataset: Path | None = None  # overrides the coordinator's path
     max_cache_bytes: int | None = None  # for dataset shards; None: half of the free disk space
     credentials: Path | None = None

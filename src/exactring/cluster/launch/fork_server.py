@@ -15,6 +15,7 @@ from contextlib import suppress
 from functools import partial
 from typing import NoReturn
 
+from exactring.cluster.launch.file_check import compare_files_with_disk
 from exactring.cluster.launch.module_check import ModuleCheck
 from exactring.cluster.processes import (
     FAILURE_EXIT_CODE,
@@ -61,6 +62,8 @@ class ForkServer:
             self._failed_start_count = 0 if self._is_ready else self._failed_start_count + 1
             if self._failed_start_count >= MAX_FAILED_START_COUNT:
                 raise ExactringError("a fork server fails at every start")
+            if self._is_ready:
+                compare_files_with_disk()
         self._socket.settimeout(REPLY_TIMEOUT_S)
         try:
             self._has_open_batch = True

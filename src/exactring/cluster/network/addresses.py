@@ -80,6 +80,15 @@ def find_routed_host(listen_host: str, peer_urls: Sequence[str]) -> str | None:
     return None
 
 
+def is_local_address(host: str) -> bool:
+    """Return whether an interface of this machine has the IP address host."""
+    family = socket.AF_INET6 if ":" in host else socket.AF_INET
+    with suppress(OSError), socket.socket(family, socket.SOCK_DGRAM) as probe:
+        probe.bind((host, 0))
+        return True
+    return False
+
+
 def open_listener(host: str, port: int) -> socket.socket:
     try:
         return create_listener(host, port)

@@ -8,6 +8,7 @@ from dataclasses import dataclass, field
 from exactring.cluster.control.health.heartbeats import HEARTBEAT_INTERVAL
 from exactring.cluster.machine.events import LeaderHeard, LeaderMissed
 from exactring.cluster.machine.supervisor_link import SupervisorLink
+from exactring.cluster.network.addresses import is_local_address
 from exactring.cluster.protocol import WorkerMessage
 from exactring.cluster.replica import Replica
 from exactring.cluster.settings import DEFAULT_FAILURE_TIMEOUT_S, WorkerSettings
@@ -40,9 +41,11 @@ class Resources:
 
     @property
     def advertised_host(self) -> str:
-        if self.settings.follows_route and self.routed_host:  # DHCP may have replaced the first
-            return self.routed_host
-        return self.settings.advertised_host or self.routed_host or socket.gethostname()
+        host, may_move = self.settings.advertised_host, self.settings.follows_route
+        if host and may_move and self.routed_host not in (None, host):
+            # DHCP may have replaced host. Otherwise only this leader is on another network.
+            host = host if is_local_address(host) else None
+        return host or self.routed_host or socket.gethostname()
 
     def report_contact(self, contact: LeaderHeard | LeaderMissed) -> None:
         """Only a leaving machine needs to know that contact still holds."""
