@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from exactring.cluster import protocol
 from exactring.cluster.control.events import RECONNECTION_WAIT_S
 from exactring.cluster.coordinator.worker_connection import WorkerConnection
+from exactring.cluster.network.fragments import FRAGMENT_BYTES
 from exactring.cluster.settings import WorkerSettings
 from exactring.cluster.worker.leader import connection as leader_connection
 from exactring.cluster.worker.leader.connection import maintain_connection
@@ -38,10 +39,13 @@ async def connect_worker(directory, hello=HELLO):
     settings = WorkerSettings(coordinator_urls=(url,), data_directory=directory, machine="a")
     resources = Resources(settings, None, None, None)
     resources.failure_timeout_s = resources.heartbeat_interval_s = TIMEOUT_S
+
+    def open_session(send):
+        link.send_from_worker = send
+        return link.to_worker.put_nowait
+
     task = asyncio.create_task(
-        maintain_connection(
-            resources, lambda: hello, lambda _: link.to_worker.put_nowait, lambda: False
-        )
+        maintain_connection(resources, lambda: hello, open_session, lambda: False)
     )
     try:
         async with asyncio.timeout(TIMEOUT_S):
@@ -58,14 +62,24 @@ def test_message_above_the_frame_limit_arrives_in_both_directions(tmp_path):
 
     async def exchange_messages():
         async with connect_worker(tmp_path, hello) as link:
-            while (message := await link.from_worker.get()) == protocol.LedgerPage([]):
-                pass
-            if message != hello:
+            if await link.from_worker.get() != hello:  # a leader closes after any other first one
                 return False
             link.connection.send(protocol.encode_message(protocol.PlanContent(content)))
             return await link.to_worker.get() == protocol.PlanContent(content)
 
     assert asyncio.run(exchange_messages())
+
+
+def test_fragments_after_the_hello_show_that_the_worker_is_alive(tmp_path):
+    part = protocol.FilePart(bytes(2 * FRAGMENT_BYTES))
+
+    async def receive_messages():
+        async with connect_worker(tmp_path) as link:
+            messages = [await link.from_worker.get()]
+            link.send_from_worker(part)
+            return messages + [await link.from_worker.get() for _ in range(3)]
+
+    assert asyncio.run(receive_messages()) == [HELLO, *[protocol.LedgerPage([])] * 2, part]
 
 
 @pytest.mark.parametrize("sender", [web.WebSocketResponse, aiohttp.ClientWebSocketResponse])

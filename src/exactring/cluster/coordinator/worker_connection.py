@@ -71,15 +71,19 @@ class WorkerConnection:
     async def _read_messages(
         self, socket: web.WebSocketResponse, deliver: Callable[[WorkerMessage | None], None]
     ) -> None:
-        framing = MessageFraming(socket.ws_protocol)
+        """A leader closes a connection whose first message is no Hello, so none precedes that."""
+        framing, has_hello = MessageFraming(socket.ws_protocol), False
         try:
             frame = await socket.receive(self._timeout_s)
             while frame.type == WSMsgType.BINARY:
                 if not self._is_closing.is_set():
-                    content = framing.receive_frame(frame.data)
-                    deliver(_PARTIAL_MESSAGE if content is None else self._decode_message(content))
+                    if (content := framing.receive_frame(frame.data)) is not None:
+                        has_hello = True
+                        deliver(self._decode_message(content))
+                    elif has_hello:
+                        deliver(_PARTIAL_MESSAGE)
                 await _yield_after_large_frame(frame.data)
-                frame = await socket.receive()
+                frame = await socket.receive(None if has_hello else self._timeout_s)
         except (OSError, *DECODE_ERRORS) as error:
             _logger.warning("closing a worker connection: %r", error)
         finally:
