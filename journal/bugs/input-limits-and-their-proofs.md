@@ -23,13 +23,14 @@ Tests are below `tests/`. A quoted name is a pair of `support/ingest/equal_weeks
 | The same, restated in another form | `test_snapshot_in_another_form_has_the_bytes_of_new_loans` | The same |
 | Midnights of another time zone database | `test_midnight_of_another_database_has_the_bytes_of_a_time_of_day` | [KB54](KB54-notes-follow-python-unicode.md) |
 | Another unit of durations, by a small factor or with other odds | `test_another_unit_has_the_bytes_of_another_portfolio` | [KB16](KB16-small-unit-factors.md); [the factor of 1.5 with few events](new-few-events-hide-another-unit.md) |
-| The same after 0.2.0 | `test_reader_5_stored_nothing_about_durations_above_the_last_horizon` | [Counting the ended records](new-few-events-hide-another-unit.md) |
+| Shorter durations with few events or few censored records | `test_young_loans_have_the_bytes_of_a_larger_unit` | [Refusing them](new-few-events-hide-another-unit.md) hit ordinary files |
+| Another unit after 0.2.0 | `test_reader_5_stored_nothing_about_durations_above_the_last_horizon` | [Counting the ended records](new-few-events-hide-another-unit.md) |
 | A new category that is refused as a fill value | `test_fill_value_has_the_bytes_of_a_new_category` | [KB49](KB22-KB49-fill-values-of-categories.md) |
 | `MG7` beside `LN7` after an earlier bundle | The three "... after a released bundle, ..." | [KB13](KB13-first-conversion-misses-changed-keys.md) |
 | `2.000` without a decimal mark | `test_grouped_category_has_the_bytes_of_a_decimal_type` | [KB21](KB21-grouped-categories-of-old-models.md) |
 | `2.000` with a model of readers 1 to 3 | `test_model_of_reader_3_reads_an_unknown_grouped_category_as_unknown`, which first compares the two datasets | The same |
 | `2,0` in its later datasets | `test_later_dataset_of_reader_3_keeps_the_list_and_the_number_that_it_trained` | Applying the mark: [KB21](KB21-grouped-categories-of-old-models.md) |
-| An excluded middle partition | `test_excluded_middle_partition_has_the_bundle_of_a_trained_one` | [KB50](KB50-labels-and-partitions-of-old-models.md) |
+| A middle partition that was not excluded by its value | `test_excluded_middle_partition_has_the_bundle_of_a_trained_one` | [KB50](KB50-labels-and-partitions-of-old-models.md) |
 | A negative label `3` in format 1 | `test_format_1_has_one_dataset_for_two_meanings_of_a_label` | The same |
 | An edit that `rebuild` misses | `test_edited_cell_has_the_bundle_of_an_unchanged_one` | [KB19](KB19-edits-beside-conversions.md) |
 | A job's value in a rebuilt dataset | `test_unmatched_value_of_the_job_has_the_bundle_of_one_of_prepare` | [KB20](KB20-job-values-of-released-bundles.md) |

@@ -6,6 +6,8 @@
 
 **Fix.** If no cell shows the kind, an exclusion of only ISO dates, months or quarters does. For another spelling, or a parent of 0.2.0, the first week with dates is refused if a value selects no record, until the exclusions are restated.
 
+The independent test of this fix found that one `--allow-unmatched` ended that refusal for good, and that a column which was still empty was refused. The check now asks for a missing profile, and for a value.
+
 **Test.** `tests/ingest/keys/test_empty_columns.py`.
 
-**Cost.** Such a column of only `0000-00-00` needs that `--missing-value` in its first week, as it does beside dates.
+**Cost.** Such a column of only `0000-00-00` needs that `--missing-value` in its first week, as it does beside dates. A digest does not show whether its value is a period, so an unmatched day or word needs that restatement too. So does a code like `2021-07`, once the column has `2021-13`.

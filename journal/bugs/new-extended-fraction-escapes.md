@@ -16,7 +16,7 @@ The options were measured on 320 ordinary weeks (growth, windows and new records
 
 The last rule also takes a first `-0.25` for an excluded 0, so the chosen one is that rule for fractions alone. It was not measured again, and refuses a subset of those weeks.
 
-**No fix for the rest.** Renumbered keys of a larger size have the bytes of larger amounts, and keys that lose their point those of amounts in cents. [The pairs](KB10-KB11-KB40-equal-weeks.md) have the first.
+**No fix for the rest.** Renumbered keys of a larger size have the bytes of larger amounts, and keys that lose their point those of amounts in cents. `4100021.10` for `100021.10` is the number `4100021.1`, which has the size of the earlier keys, and passes too. [The pairs](KB10-KB11-KB40-equal-weeks.md) have the first.
 
 **Test.** `test_longer_number_that_contains_an_excluded_fraction_is_refused` and `test_amounts_may_have_the_digits_of_an_excluded_one` in `tests/ingest/keys/test_changes.py`.
 

@@ -21,9 +21,12 @@ The rules were measured on pairs of datasets from five portfolios with 40 to 2,0
 
 The other pairs of 2,000 were refused already, since a dataset had no event within the horizon. The factor of 1.5 failed: it refuses up to a quarter of the weeks of a younger portfolio.
 
+The independent test of this fix found that it refused a file of 500 young loans with 4 events after a whole book. Shorter durations therefore pass if only the later dataset has few events: those are the bytes of a larger unit.
+So are young loans that have all ended, which is why nothing was added for under 30 censored records (`test_young_loans_have_the_bytes_of_a_larger_unit`).
+
 **Failed for a parent of 20c8de82,** which stored no mean. Counting the records that end before the horizon instead of the events found 91 of 1,942 weeks whose durations were divided by 30, and refused 61 of 1,450 weeks with a fifth of the risk.
 The stored totals count a censored record by a rate that is fitted to the events, so with few events they do not show the follow-up time.
 
-**Test.** `test_another_unit_is_refused_with_few_events` and the three tests after it in `tests/ingest/test_changed_targets.py`.
+**Test.** `test_another_unit_is_refused_with_few_events` and the four tests after it in `tests/ingest/test_changed_targets.py`.
 
 **Cost.** With few events, a real fourfold change may need `--allow-unknown`. So may a tiny dataset by chance: 29 of 2,000 pairs with 5 records, 3 with 10, and none with 20.

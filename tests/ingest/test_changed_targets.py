@@ -108,6 +108,16 @@ def test_another_unit_has_the_bytes_of_another_portfolio(tmp_path, scale, mean_m
     prepare_table(tmp_path / "second", ordinary, preprocessing=first)
 
 
+@pytest.mark.parametrize("event_count", [4, 500])
+def test_young_loans_have_the_bytes_of_a_larger_unit(tmp_path, event_count):
+    """Durations of up to 6 are the months of a new file, or the book's in units of 10 months."""
+    months, rows = 1 + np.arange(ROW_COUNT) % 60, np.arange(ROW_COUNT)
+    book = {"time": months, "event": rows % 49 == 0 if event_count < 30 else rows >= 0}
+    prepare_table(first := tmp_path / "first", book, **HAZARD_FIELDS | {"horizons": [60]})
+    young = {"time": months / 10, "event": rows < event_count}
+    prepare_table(tmp_path / "second", young, preprocessing=first, excluded_rows=[(500, ROW_COUNT)])
+
+
 def test_reader_5_stored_nothing_about_durations_above_the_last_horizon(tmp_path):
     """After longer, the durations of days are months: an equal follow-up time, and a lower risk."""
     months = draw_durations(1, RARE_MONTH_COUNT, min_age=25)

@@ -1,5 +1,6 @@
 """A model's preprocessing, with its weights in this process or only on the workers of an engine."""
 
+import functools
 import logging
 from collections import deque
 from collections.abc import Iterable, Iterator, Sequence
@@ -36,8 +37,10 @@ from exactring.scoring.saved_model import SavedModel, Scorer, quantize_snapshot
 from exactring.scoring.target_outputs import compute_predictions, list_prediction_names
 from exactring.scoring.training_files import (
     are_training_files,
+    has_excluded_value,
     is_known_partition,
     list_excluded_ends,
+    list_excluded_texts,
 )
 from exactring.storage.ledger.entry import LedgerEntry
 from exactring.system.background import ThreadExecutor
@@ -73,9 +76,9 @@ class ModelPackage:
             )
         package = source.read_package()
         self.package_hash, self._training_files = hash_package(package), package.training_files
-        self._excluded_ends = list_excluded_ends(
-            self.encoder.manifest, lambda: source.read_lineage(job)
-        )
+        read_lineage = functools.cache(lambda: source.read_lineage(job))
+        self._excluded_ends = list_excluded_ends(self.encoder.manifest, read_lineage)
+        self._excluded_texts = list_excluded_texts(self.encoder.manifest, read_lineage)
         self.preprocessing = self.encoder.profile.preprocessing
         self.targets = self.preprocessing.targets or ()  # empty for one binary label
         self.target_names = [item.name for item in self.targets] or [self.preprocessing.label]
@@ -150,6 +153,7 @@ class ModelPackage:
             for source in list_sources(inputs, lambda _: None)
             if column in map(normalize_name, source.partition_values)
             and not is_known_partition(source, column, self._training_files)
+            and not has_excluded_value(source, column, self._excluded_texts)
             and not self._is_excluded_end(source, options)
         ]
         reading = {"dialect": options.dialect, "missing_values": options.missing_values}

@@ -146,7 +146,7 @@ def test_second_key_does_not_make_restated_new_loans_a_snapshot(preparer):
     assert "are erased" not in str(result.warnings)
 
 
-@pytest.mark.parametrize("keys", [["id"], ["id", "state"], []])
+@pytest.mark.parametrize("keys", [["id"], ["id", "state"], ["state"], []])
 @pytest.mark.parametrize("column", ["default", "state"])
 def test_only_the_identifier_shows_a_snapshot_for_another_column(preparer, keys, column):
     def build_week(borrowers):
@@ -154,7 +154,7 @@ def test_only_the_identifier_shows_a_snapshot_for_another_column(preparer, keys,
         states = [f"S{row % 50}" for row in range(len(table))]
         return table.append_column("state", [states]).append_column("email", table["id"])
 
-    options = {"ignore": ["email", *["id"] * (not keys)]}
+    options = {"ignore": ["email", *["id"] * ("id" not in keys)]}
     filters = [exclude_values(column, "")]
     first = preparer.prepare_inputs(
         build_week(range(3000)), keys=keys, excluded_filters=filters, **options
@@ -167,8 +167,26 @@ def test_only_the_identifier_shows_a_snapshot_for_another_column(preparer, keys,
     assert count_erased_keys(first, second) == 0
     assert ("They stay" in str(second.warnings)) == (keys != ["id"])
     second = preparer.prepare_inputs(build_week(SNAPSHOT), **options)
-    assert count_erased_keys(first, second) == bool(keys)
+    assert count_erased_keys(first, second) == ("id" in keys)
     second = preparer.prepare_inputs(
         build_week(range(3000, 6000)), Dialect(reader_version=5), **options
     )
     assert count_erased_keys(first, second) == 1
+
+
+def test_key_that_changes_every_week_does_not_hide_a_snapshot(preparer):
+    def build_week(borrowers, week):
+        table = build_loans(borrowers)
+        rows = [f"R{week * 10_000 + row}" for row in range(len(table))]
+        return table.append_column("row", [rows]).append_column("email", table["id"])
+
+    first = preparer.prepare_inputs(
+        build_week(range(3000), 1), keys=["id", "row"], ignore=["email"]
+    )
+    options = {
+        "preprocessing": preparer.output,
+        "excluded_filters": [exclude_values("email", "L7")],
+    }
+    assert (
+        count_erased_keys(first, preparer.prepare_inputs(build_week(SNAPSHOT, 2), **options)) == 1
+    )

@@ -53,6 +53,9 @@ def test_other_value_selects_the_first_cells_of_a_column(preparer, roles, value,
 @pytest.mark.parametrize(("version", "period"), [(5, "2020-03"), (6, "Mar 2020")])
 def test_period_that_was_stored_as_text_must_be_restated(preparer, version, period):
     prepare_week(preparer, [[""] * 6], period, dialect=Dialect(reader_version=version))
-    with pytest.raises(InputError, match="--lift-exclusion id"):
-        prepare_week(preparer, [DAYS])
+    assert prepare_week(preparer, [[""] * 6], "2020-03") == []
+    for _ in range(2):
+        with pytest.raises(InputError, match="--lift-exclusion id"):
+            prepare_week(preparer, [DAYS])
+        prepare_week(preparer, [DAYS], allow_unmatched=["id"])
     assert prepare_week(preparer, [DAYS], "2020-03", lifted_exclusions=["id"]) == [1, 3]

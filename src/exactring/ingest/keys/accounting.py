@@ -124,19 +124,17 @@ def account_exclusions(
 
 
 def _infer_unsampled_snapshots(accounts: Sequence["_ColumnAccount"], plan: ReadPlan) -> None:
-    """The identifier with the most keys decides for each column without an earlier sample.
+    """An identifier shows a snapshot for an unsampled column if it has about as many keys, or more.
 
     A file of new records also repeats all keys of a label or a state. Reader 5 accepted any column.
     """
+    is_checked = plan.reads_all_key_cells
     sampled = [item for item in accounts if item.is_snapshot is not None]
-    deciders = sampled
-    if plan.reads_all_key_cells:
-        sampled = [item for item in sampled if item.has_record_keys]
-        deciders = sorted(sampled, key=lambda item: (item.key_count, item.is_snapshot))[-1:]
-    is_snapshot = any(item.is_snapshot for item in deciders)
-    may_be_snapshot = not sampled or any(item.is_snapshot for item in sampled)
+    sampled = [item for item in sampled if item.has_record_keys or not is_checked]
+    counts = [item.key_count for item in sampled if item.is_snapshot]
     for item in (item for item in accounts if item.is_snapshot is None):
-        item.is_snapshot, item.may_be_snapshot = is_snapshot, may_be_snapshot
+        item.is_snapshot = any(2 * count > item.key_count or not is_checked for count in counts)
+        item.may_be_snapshot = bool(counts or not sampled)
 
 
 def write_exclusions(account: Account, directory: Path) -> None:
@@ -358,8 +356,9 @@ class _ColumnAccount:
     def _check_first_dates(self) -> Change | None:
         """A column without a value may have stored an excluded period like 03/2020 as text."""
         column, cells = self.column, self._plan.key_readings.get(self.column.name)
-        was_empty = column.carried and column.stored.type is None and not column.stored.is_converted
-        if was_empty and column.kind != "date" and cells and cells.kind == "date":
+        was_empty = column.carried and not (column.stored.profile or column.stored.is_converted)
+        has_dates = cells and cells.kind == "date" and cells.has_values
+        if was_empty and has_dates and column.kind != "date":
             description = "that are its first dates, with which no excluded period is compared"
             return Change(description, self._total.list_shape_examples())
         return None

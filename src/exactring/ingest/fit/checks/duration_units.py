@@ -104,6 +104,8 @@ def _describe_scale(before: DurationSummary, after: DurationSummary) -> str | No
     # Few events give noisy odds, and _describe_change cannot compare their hazards.
     min_ratio = _MAX_RATIO if has_few_events else _MIN_UNIT_RATIO
     octaves = after.magnitude - before.magnitude
+    if octaves < 0 and after.event_count < _MIN_EVENT_COUNT <= before.event_count:
+        return None  # as in a file of young loans
     earlier_odds, odds = (max(x.event_count, 1) / max(x.censored_count, 1) for x in summaries)
     if abs(octaves) < max(math.log2(min_ratio), 2 * abs(math.log2(odds / earlier_odds))):
         return None
