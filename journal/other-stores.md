@@ -58,7 +58,7 @@ The times are from `term_started` to the first answered step, for two machines a
 | A takeover or a new run, while a listed coordinator is silent | Goes on | Waits 2 s, up to three times: 4.26 to 4.32 s, and 6.6 s for one new run |
 | A restart, while a listed coordinator is silent | The head is found after 0.07 to 1.85 s | After 0.05 to 0.10 s |
 | Each round of reads after a takeover, with `--retire-after` and `--backup` or `--output` | Nothing | One request: with a local backup, the median of 100 reads rose from 2.2 to 4.9 ms, and in a second run from 3.2 to 18.3 ms. `saved_step` is null if it takes over 0.7 s, and an edit waits for it |
-| A takeover or a retirement without a backup, while `--output` is down | A retirement publishes | Pauses until it is up |
+| A takeover or a retirement without a backup, while the storage of `--output` is down or full | A retirement publishes | Pauses until it is up |
 | The start of a term while `--output` does not answer | Goes on | Waits at most 2 s, as for a backup |
 | A takeover without the `--backup` and `--store` of a run with `--retire-after` | Publishes | Trains, and withholds until a restart with the option, or `retire` |
 | A takeover with another store, without the `--backup` of any other run, or the `--output` of one that had none | Publishes | Likewise, but finishes the job |
@@ -100,8 +100,8 @@ The same holds if F has a `--store` but no `--retire-after`. In 1, its machines 
 
 | Case | Legal history | The other | Why the witness does not help |
 |---|---|---|---|
-| A new run, with `--output` and no backup (KB4) | The store and all machines are lost at step 74. The scheduler repeats the command on empty ones, and the unattended job must finish, which only a new run can. | The store is lost, and the machines are only down. | It has the same records in both, and no ledger or checkpoint. |
-| A snapshot of the store, while the witness is down or was down at an ordinary change of voters (KB1, KB3) | The crash of those rows above, during an outage of the witness. A restart needs no backup. | The restore of those rows, during the same outage. | It answers in neither, or has the same last record in both. |
+| A new run, with `--output` and no backup (KB4) | The store and all machines are lost at step 74, and the unattended job must finish, which only a new run can. Or the operator empties them to start again with the same command, and that run must show its steps. | The store is lost, and the machines are only down. | It has the same records in all three, and no ledger or checkpoint. A new run that withheld its steps would serve the first history, but not the second. |
+| A snapshot of the store, while the witness is down, or was down from an ordinary change of voters until the crash (KB1, KB3) | The crash of those rows above, during an outage of the witness. The manual promises that a restart and the loss of one voter are answered without it. | The restore of those rows, during the same outage. | It answers in neither, or has the same last record in both. |
 | An operator's `retire former-backup`, `former-store` or `former-output` | That location is gone for good. | A coordinator still uses it. | This leader cannot reach it in either. |
 
 A coordinator with an empty store at a former URL also hears the notices of a run that it does not know, and begins a new one. In the legal history, the operator has moved one cluster away from that address, and given it to a second cluster of the same job, which may have a run of its own. In the other, the operator meant the same cluster. Only the intent differs.
@@ -110,8 +110,8 @@ A coordinator with an empty store at a former URL also hears the notices of a ru
 
 A stop binds a coordinator B that was running, and must not bind one that started later. Suppose that B could hear neither the store nor the leader, and that the voters reboot before B hears them.
 
-1. The stop precedes B's start by an hour, and the voters' clocks are right.
-2. The stop follows B's start, and the voters boot with clocks that are an hour ahead.
+1. The stop precedes B's start by an hour. B's clock is an hour behind, and the voters' clocks are right.
+2. The stop follows B's start. B's clock is right, and the voters boot with clocks that are an hour ahead.
 
 The stored times and the clocks' readings are the same. No counter survives a reboot, and no message has passed between B and anyone who knew of the stop. A suspended voter whose clocks stand still gives the converse.
 

@@ -8,4 +8,4 @@
 
 **Test.** `tests/cluster/test_dialer.py`.
 
-**Cost.** While one coordinator is silent, the others get attempts at the rate that they get when it is down.
+**Cost.** While one coordinator is silent, the others get attempts at the rate that they get when it is down. If the first of two coordinators with private stores needs over 0.8 s to accept, a worker may join the second; that took 2 s before.

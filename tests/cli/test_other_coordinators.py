@@ -111,7 +111,10 @@ def test_leader_after_a_takeover_exits_when_the_output_gets_a_bundle(tmp_path, s
     assert coordinator.wait(TIMEOUT_S) == 1
 
 
-def test_leader_without_proof_exports_no_revision_that_another_has_replaced(tmp_path, site):
+@pytest.mark.parametrize("adds_backup", [False, True])
+def test_leader_without_proof_exports_no_revision_that_another_has_replaced(
+    tmp_path, site, adds_backup
+):
     options = "--output", tmp_path / "bundle", "--retire-after", 2
     site.job = first_job = write_job_file(tmp_path / "job.toml", 40)
     edited_job = tmp_path / "edited.toml"
@@ -119,7 +122,8 @@ def test_leader_without_proof_exports_no_revision_that_another_has_replaced(tmp_
     machines = site.start_machines("ab", 0)
     for job, step, name in (first_job, 5, "first"), (edited_job, 20, "second"):
         site.job = job
-        coordinator = site.start_coordinator(0, *options, "--until-step", step, name=name)
+        backup = ("--backup", tmp_path / "backup") * (adds_backup and name == "second")
+        coordinator = site.start_coordinator(0, *options, *backup, "--until-step", step, name=name)
         wait_for_status(site.urls[0], lambda status, step=step: status.saved_step == step)
         kill_processes([coordinator])
     kill_processes(machines)

@@ -8,6 +8,7 @@ import dataclasses
 import pytest
 from msgspec.structs import replace
 
+from exactring.cluster.consensus.other_stores import list_own_witnesses
 from exactring.cluster.consensus.run_evidence import (
     MAX_COORDINATOR_URL_COUNT,
     RelayedStop,
@@ -15,8 +16,8 @@ from exactring.cluster.consensus.run_evidence import (
 )
 from exactring.cluster.control.commit.reads import ReadConfirmer
 from exactring.job.spec import Exclusion
-from exactring.storage.commit_record import MachineId
-from tests.simulation.coordinator import Store
+from exactring.storage.commit_record import Coordination, MachineId
+from tests.simulation.coordinator import Backup, Store
 from tests.simulation.scaling import kill_machines
 from tests.simulation.world import run_for
 from tests.support.simulation.head_evidence import (
@@ -292,6 +293,30 @@ def test_retire_needs_no_option_for_a_witness_that_was_never_a_proof():
     assert world.coordinators["coordinator-0"].retire_machines(["former-backup"])
     run_for(world, 3)
     assert 0 < read_saved_step(world) < LONG_STEP_COUNT
+
+
+def test_record_beside_the_output_is_no_sign_of_the_backup_that_it_names():
+    world, _ = create_trained_world()
+    coordination = Coordination(backup_path="backup", output_path="mounted")
+    record = replace(world.published.record, coordination=coordination)
+    witnesses = list_own_witnesses(Coordination(output_path="output"), [record])
+    assert sorted(witness.name for witness in witnesses) == ["former-output"] * 2
+
+
+def test_output_gets_the_retirement_of_a_term_without_it():
+    world, names = create_trained_world(2)
+    replace_machines(world, names, keeps_names=False)
+    run_for(world, 3)
+    assert world.coordinators["coordinator-0"].retire_machines(names)
+    wait_for_read(world, 100)
+    world.backup = Backup(is_output=True)
+    restart_coordinator(world)
+    wait_for_read(world, 200)
+    kill_machines(world, world.workers)
+    restart_coordinator(world, is_store_lost=True)
+    start_machines(world, names)
+    run_for(world, 10)
+    assert read_saved_step(world) is None
 
 
 def test_output_gets_no_record_of_a_run_without_losses():

@@ -67,7 +67,7 @@ class Coordination(Struct, frozen=True, kw_only=True, omit_defaults=True):
 
     backup_path: str | None = None  # --backup
     store_url: str | None = None  # --store
-    output_path: str | None = None  # --output, if there is no --backup
+    output_path: str | None = None  # --output, if this leader or an earlier one has no --backup
     has_retire_after: bool = False  # this leader or an earlier one has --retire-after
     has_earlier_store: bool = False  # a leader has taken over without the last publication
     urls: tuple[str, ...] = ()  # the --coordinator URLs of the workers that have several

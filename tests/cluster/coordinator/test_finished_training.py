@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from exactring.cluster.coordinator.finished_outputs import FinishedOutputs
 from exactring.cluster.coordinator.finished_training import _Head, _read_outcome
 from exactring.cluster.settings import CoordinatorSettings, RunOptions, RunSettings
+from exactring.cluster.status import Status
 from exactring.cluster.validation_log import encode_result
 from exactring.errors import IncompleteCopyError
 from exactring.storage.backups.store import BackupStore
@@ -20,7 +21,7 @@ from tests.support.records import build_history
 JOB = build_job(steps=6)
 
 
-def read_outcome(directory, idle_s=0, events=b"", rows_hash="rows", **fields):
+def read_outcome(directory, idle_s=0, events=b"", rows_hash="rows", outcome=None, **fields):
     run, history = RunSettings(job=JOB, **fields), build_history(JOB, build_ledger(JOB))
     history = replace(history, record=replace(history.record, settings_hash=run.hash_settings()))
     settings = CoordinatorSettings(
@@ -28,7 +29,8 @@ def read_outcome(directory, idle_s=0, events=b"", rows_hash="rows", **fields):
     )
     idle_since_s = time.monotonic() - idle_s
     head = _Head(history.record, history.entries, history.entries[-1])
-    return _read_outcome(settings, FinishedOutputs(settings), head, events, idle_since_s)
+    (outputs := FinishedOutputs(settings)).validated_outcome = outcome
+    return _read_outcome(settings, outputs, head, events, idle_since_s)
 
 
 def test_job_without_other_outputs_has_ended(tmp_path):
@@ -48,6 +50,14 @@ def test_logged_results_count_only_for_the_same_rows(tmp_path):
     assert read(rows_hash="other") is None and read(events=b"") is None
     with pytest.raises(IncompleteCopyError, match=r"steps \[6\] were not validated on these rows"):
         read(rows_hash="other", idle_s=60)
+
+
+def test_results_of_another_leader_count_for_the_same_head_and_rows(tmp_path):
+    status = Status(state="finished", chain_hash=build_ledger(JOB)[-1].chain_hash, best_step=3)
+    read = partial(read_outcome, tmp_path, validation_inputs=(Path("holdout"),))
+    assert read(outcome=(status, "rows")).best_step == 3
+    assert read(outcome=(status, "other")) is None
+    assert read(outcome=(replace(status, chain_hash="other"), "rows")) is None
 
 
 def test_incomplete_backup_is_reported_if_no_worker_connects(tmp_path):

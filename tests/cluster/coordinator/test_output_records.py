@@ -8,7 +8,6 @@ import pytest
 from exactring.cluster.coordinator import output_records
 from exactring.cluster.coordinator.output_records import OutputRecords, has_sibling
 from exactring.cluster.store.store_url import normalize_store_url
-from exactring.datasets.bundle_files import CHECKSUMS_NAME
 from exactring.object_store import parse_path
 from exactring.object_store.client import AccessDeniedError, StoreUnavailableError
 from tests.support.jobs import build_job
@@ -42,14 +41,19 @@ def test_outage_is_no_absence_of_records(tmp_path, monkeypatch, error):
         create_failing_records(tmp_path / "bundle", monkeypatch, error).read_records()
 
 
-def test_bundle_shows_the_end_after_the_records_are_deleted(tmp_path):
-    records = OutputRecords(bundle := tmp_path / "bundle")
-    records.write_record(RECORD, is_final=True)
-    assert records.has_final_record(RECORD.run_id) and not bundle.exists()
-    bundle.mkdir()
-    (bundle / CHECKSUMS_NAME).touch()
+@pytest.mark.parametrize("is_final", [False, True])
+def test_only_a_final_record_outlasts_the_job(tmp_path, is_final):
+    records = OutputRecords(tmp_path / "bundle")
+    records.write_record(RECORD, is_final)
     records.delete_records()
-    assert records.has_final_record(RECORD.run_id) and list(tmp_path.iterdir()) == [bundle]
+    assert records.has_final_record(RECORD.run_id) == any(tmp_path.iterdir()) == is_final
+
+
+def test_read_of_the_status_repeats_no_refused_request(tmp_path, monkeypatch):
+    records = create_failing_records(tmp_path / "bundle", monkeypatch, AccessDeniedError("denied"))
+    records.read_records()
+    assert not records.has_final_record(RECORD.run_id)
+    assert records._records.has_final_record.call_count == 1  # the mock is that of read_records too
 
 
 def test_root_of_a_bucket_has_no_sibling():

@@ -31,7 +31,8 @@ def list_witnesses(coordination: Coordination) -> list[MachineId]:
 def list_own_witnesses(own: Coordination, backup_records: Iterable[CommitRecord]) -> set[MachineId]:
     """backup_records, which are of the run, show other paths of the same backup or output."""
     paths = (w for r in backup_records for w in list_witnesses(r.coordination))
-    return {*list_witnesses(own), *(witness for witness in paths if witness.name != STORE_NAME)}
+    name = BACKUP_NAME if own.backup_path else OUTPUT_NAME  # where backup_records are from
+    return {*list_witnesses(own), *(witness for witness in paths if witness.name == name)}
 
 
 def _list_proving_witnesses(coordination: Coordination) -> list[MachineId]:
@@ -64,7 +65,7 @@ def find_missing_witnesses(
     missing: dict[MachineId, bool] = {}  # whether this leader withholds the last step too
     for coordination in (record.coordination for record in records):
         sufficient, proving = list_witnesses(coordination), _list_proving_witnesses(coordination)
-        named = [witness for witness in sufficient if witness.name != STORE_NAME]
+        named = [witness for witness in sufficient if witness.name != STORE_NAME][:1]
         if named and (coordination.checks_backup or lacks_proof):
             # Another leader may finish the job there, or look for its end.
             sufficient, is_required = named, True

@@ -20,6 +20,10 @@ from exactring.system.path_probe import call_with_probes
 # In failure timeouts.
 VOTER_TIMEOUT_FACTOR = 2  # in which machines that still run have connected
 WORKER_TIMEOUT_FACTOR = 6  # if the job has ended, and only its outputs need the workers
+_RESULT_FIELDS = (
+    *("validation_step", "validation_log_loss", "validation_auc", "skipped_validation_steps"),
+    *("best_step", "best_log_loss", "best_auc"),
+)
 
 
 class FinishedOutputs:
@@ -27,7 +31,9 @@ class FinishedOutputs:
 
     def __init__(self, settings: CoordinatorSettings) -> None:
         self._settings = settings
-        self._rows_hash: str | None = None
+        self.rows_hash: str | None = None  # of --validate, once it was needed
+        # From a shared store, with its rows hash. Another leader's results are not in this log.
+        self.validated_outcome: tuple[Status, str] | None = None
 
     def complete_status(
         self,
@@ -44,12 +50,16 @@ class FinishedOutputs:
         run = self._settings.run
         results = validation_log.select_results(validation_log.decode_results(events), entries)
         try:
-            problem = self._find_validation_problem(record, results)
+            problem, other = self._find_validation_problem(record, results), None
+            if problem and (other := self._find_other_results(record)):
+                problem, results = None, {}
             problem = problem or self._find_backup_problem(record, results, entries)
         except (ExactringError, OSError) as error:
             problem = f"its --backup or --validate cannot be read: {error}"
         if problem is None:
             status = replace(status, backup_step=record.step) if get_backup_path(run) else status
+            if other:
+                return replace(status, **{name: getattr(other, name) for name in _RESULT_FIELDS})
             return validation_log.add_logged_results(
                 status, events, record.archives, lambda: entries
             )
@@ -61,21 +71,26 @@ class FinishedOutputs:
             f"connected for {timeout_s:g} s. Start the workers and repeat the command"
         )
 
+    def _hash_rows(self) -> str | None:
+        if self.rows_hash is None and (hash_rows := self._settings.hash_validation_rows):
+            self.rows_hash = hash_rows()
+        return self.rows_hash
+
     def _find_validation_problem(
         self, record: CommitRecord, results: validation_log.Results
     ) -> str | None:
-        run, hash_rows = self._settings.run, self._settings.hash_validation_rows
+        run = self._settings.run
         if not run.validation_inputs:
             return None
-        if results and hash_rows and self._rows_hash is None:
-            self._rows_hash = hash_rows()
         steps = {record.step, *validation_log.list_due_steps(run.job.steps, record.archives)}
-        steps -= {
-            x.step
-            for x in results.values()
-            if x.crc32 is not None and x.rows_hash == self._rows_hash
-        }
+        checked = (item for item in results.values() if item.crc32 is not None)
+        steps -= {item.step for item in checked if item.rows_hash == self._hash_rows()}
         return f"steps {sorted(steps)} were not validated on these rows" if steps else None
+
+    def _find_other_results(self, record: CommitRecord) -> Status | None:
+        status, rows_hash = self.validated_outcome or (None, None)
+        has_same_head = status is not None and status.chain_hash == record.chain_hash
+        return status if has_same_head and rows_hash == self._hash_rows() else None
 
     def _find_backup_problem(
         self, record: CommitRecord, results: validation_log.Results, entries: Sequence[LedgerEntry]

@@ -73,12 +73,14 @@ async def wait_for_finished_replay(
                         status, state="failed", exit_code=failure.exit_code, reason=failure.message
                     )
                 if is_last_step:
+                    outputs.validated_outcome = await storage.read_validated_outcome()
                     arguments = status, record, run.expected_ledger, events, idle_since_s
                     complete = partial(outputs.complete_status, *arguments)
                     check = asyncio.wrap_future(start_daemon_call(complete, "outcome"))
                     await asyncio.wait([check])
                     is_active = candidate.driver and candidate.driver.leader.published
                     if not is_active and (outcome := check.result()):
+                        storage.rows_hash = outputs.rows_hash
                         return outcome
         deadline_s = time.monotonic() + timeout_s
 

@@ -47,11 +47,13 @@ async def wait_for_finished_training(
             with suppress(OSError, StoreError):
                 head = await _read_head(settings, storage, driver.leader.mirror)
                 events = await event_log.read_lines()
+                outputs.validated_outcome = await storage.read_validated_outcome()
                 read = partial(_read_outcome, settings, outputs, head, events, idle_since_s)
                 check = asyncio.wrap_future(start_daemon_call(read, "outcome"))
                 await asyncio.wait([check])  # a backup's check takes long, and workers may connect
                 is_active = (driver := candidate.driver) and _is_active(driver)
                 if not is_active and (status := check.result()):
+                    storage.rows_hash = outputs.rows_hash
                     return status
             deadline_s = time.monotonic() + timeout_s
 

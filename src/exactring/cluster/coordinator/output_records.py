@@ -13,7 +13,6 @@ from exactring.errors import ExactringError
 from exactring.object_store import S3Path
 from exactring.object_store.client import RequestRefusedError
 from exactring.object_store.transient_errors import is_transient_error
-from exactring.storage.backups.shards import list_files
 from exactring.storage.backups.voter_records import VOTERS_NAME, VoterRecords
 from exactring.storage.commit_record import CommitRecord
 from exactring.system.files import find_file
@@ -37,6 +36,7 @@ class OutputRecords:
         self._output_directory = output_directory
         self._directory = output_directory.parent / f".{output_directory.name}.coordination"
         self._records = VoterRecords(self._directory)
+        self._is_readable = True
 
     def write_record(self, record: CommitRecord, is_final: bool) -> None:
         with self._suppress_refusal(logging.WARNING):
@@ -44,21 +44,21 @@ class OutputRecords:
 
     def read_records(self) -> list[CommitRecord]:
         with self._suppress_refusal(logging.DEBUG):
-            return self._records.read_records()
+            records, self._is_readable = self._records.read_records(), True
+            return records
+        self._is_readable = False
         return []
 
     def has_final_record(self, run_id: str) -> bool:
-        """The bundle counts too. It is read last, because it appears before delete_records."""
+        """Every round of reads calls it, so it repeats no request that was refused."""
         with self._suppress_refusal(logging.DEBUG):
-            if self._records.has_final_record(run_id):
-                return True
-        return has_bundle(self._output_directory)
+            return self._is_readable and self._records.has_final_record(run_id)
+        return False
 
     def delete_records(self) -> None:
-        """Call it once --output has the bundle of the last step. A leftover is harmless."""
+        """Call it once --output has the bundle. A final record stays for has_final_record."""
         with suppress(OSError, ExactringError):
-            for path in list_files(self._directory / VOTERS_NAME, "*").values():
-                path.unlink(missing_ok=True)
+            self._records.delete_earlier_records()
             if not isinstance(self._directory, S3Path):
                 (self._directory / VOTERS_NAME).rmdir()
                 self._directory.rmdir()

@@ -285,7 +285,7 @@ async def _wait_for_end(
             if driver.has_ended or not driver.is_done:
                 continue
         if settings.store_url is not None and reported_term_id != driver.term_id:
-            reported_term_id = driver.term_id
+            reported_term_id, storage.rows_hash = driver.term_id, candidate.validator.rows_hash
             is_final = not settings.exit_when_done
             for _ in range(OUTCOME_ATTEMPT_COUNT):
                 is_stored = await storage.write_outcome(driver.term_id, status, is_final)

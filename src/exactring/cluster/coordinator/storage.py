@@ -58,6 +58,7 @@ class _Outcome(msgspec.Struct):
     term_id: str
     status: Status
     is_delivered: bool  # to the workers
+    rows_hash: str | None = None  # of the rows of status's validation results
 
 
 class CoordinatorStorage:
@@ -67,6 +68,7 @@ class CoordinatorStorage:
         self.store = store
         # Called with the term id once the store has a record, and before readers may see it.
         self.record_listener: Callable[[str, CommitRecord], Awaitable[None]] | None = None
+        self.rows_hash: str | None = None  # of --validate, for the next outcome
         self._lock = lock
         self._mirror = HistoryStore(lock.directory)
         self.progress = DiskProgress()
@@ -148,7 +150,7 @@ class CoordinatorStorage:
 
     async def write_outcome(self, term_id: str, status: Status, is_delivered: bool) -> bool:
         """Return whether the store has confirmed the write."""
-        value = encode_value(_Outcome(term_id, status, is_delivered))
+        value = encode_value(_Outcome(term_id, status, is_delivered, self.rows_hash))
         try:
             await self._write_value(term_id, OUTCOME_KEY, value)
         except StoreError as error:
@@ -160,6 +162,14 @@ class CoordinatorStorage:
         """Return the last final status that any leader has written."""
         outcome: _Outcome | None = await self._read_value(OUTCOME_KEY, _Outcome)
         return outcome.status if outcome else None
+
+    async def read_validated_outcome(self) -> tuple[Status, str] | None:
+        """Return the last final status and its rows hash, if it has all validation results."""
+        outcome: _Outcome | None = await self._read_value(OUTCOME_KEY, _Outcome)
+        if outcome is None or outcome.rows_hash is None or outcome.status.best_step is None:
+            return None
+        is_complete = not outcome.status.pending_validation_steps
+        return (outcome.status, outcome.rows_hash) if is_complete else None
 
     async def wait_for_outcome(self, is_leading: Callable[[], bool]) -> Status:
         """Return the next final status that a leader writes; an earlier run's is ignored.

@@ -54,6 +54,10 @@ class Validator:
         self._is_stored = True  # the event log has all results durably
         self.is_awaited = bool(settings.run.validation_inputs)  # False after SIGTERM
 
+    @property
+    def rows_hash(self) -> str | None:
+        return self._rows_hash
+
     def is_pending(self, leader: Leader) -> bool:
         """Return whether the workers and this process are still needed for validation."""
         may_evaluate = self.is_awaited and self._final_failure_count < FINAL_ATTEMPT_COUNT

@@ -31,7 +31,6 @@ HISTORY_TIMEOUT_S = 3600.0  # the backup's last step is checked by content
 RETRY_INTERVAL_S = 0.5
 
 Result = TypeVar("Result")
-_ReadRecords = Callable[[CommitRecord | None], list[CommitRecord]]  # after it has written that one
 
 
 class WitnessReader:
@@ -41,8 +40,7 @@ class WitnessReader:
         # `train` has all disks, so it needs no witness.
         self._backup_path = None if run.expected_machines else get_backup_path(run)
         self._output_path = output.directory if output and not output.is_written else None
-        records_path = None if self._backup_path else self._output_path
-        records_path = records_path if records_path and has_sibling(records_path) else None
+        records_path = output.directory if output and has_sibling(output.directory) else None
         self._output_records = OutputRecords(records_path) if records_path else None
         self._job_path = None if run.expected_ledger else settings.job_path  # no bundle or backup
         self.evidence = RunEvidence(
@@ -62,16 +60,22 @@ class WitnessReader:
 
     async def has_final_record(self, run_id: str) -> bool | None:
         """Return None if the backup does not answer. A blocked read is not repeated beside it."""
-        records = VoterRecords(self._backup_path) if self._backup_path else self._output_records
-        assert records is not None
+        stores: list[VoterRecords | OutputRecords] = []
+        stores += [VoterRecords(self._backup_path)] if self._backup_path else []
+        stores += [self._output_records] if self._output_records and self._uses_output() else []
         with suppress(OSError, ExactringError):
             async with asyncio.timeout(FIRST_READ_TIMEOUT_S):
                 while self._final_read and not self._final_read.done():
                     await asyncio.sleep(TICK_INTERVAL_S / 10)
-                read = partial(records.has_final_record, run_id)
+                read = partial(any, (store.has_final_record(run_id) for store in stores))
                 self._final_read = start_daemon_call(read, "witness")
                 return await asyncio.wrap_future(self._final_read)
         return None
+
+    def _uses_output(self) -> bool:
+        """With a backup, only if an earlier leader of the run had none."""
+        publications = self.evidence.list_publications()
+        return not self._backup_path or any(r.coordination.output_path for r in publications)
 
     async def start_term(self) -> RunEvidence:
         evidence, deadline_s = self.evidence, time.monotonic() + FIRST_READ_TIMEOUT_S
@@ -87,11 +91,10 @@ class WitnessReader:
 
     async def serve_requests(self, get_leader: Callable[[], Leader | None]) -> None:
         calls = [self._check_output(self._output_path, get_leader)] if self._output_path else []
-        if path := self._backup_path:
-            read_records = partial(self._read_records, path)
-            calls += self._serve_records(read_records, get_leader), self._serve_history(path)
-        elif records := self._output_records:
-            calls.append(self._serve_records(partial(self._read_output, records), get_leader))
+        if self._backup_path or self._output_records:
+            calls.append(self._serve_records(get_leader))
+        if self._backup_path:
+            calls.append(self._serve_history(self._backup_path))
         if self._job_path:
             calls.append(self._watch_job_file(self._job_path, get_leader))
         await asyncio.gather(*calls)
@@ -138,9 +141,7 @@ class WitnessReader:
         record = leader.published.record
         return record.coordination.has_earlier_store and record.step < self._run.job.steps
 
-    async def _serve_records(
-        self, read: _ReadRecords, get_leader: Callable[[], Leader | None]
-    ) -> None:
+    async def _serve_records(self, get_leader: Callable[[], Leader | None]) -> None:
         """Also read every failure timeout while the leader lacks voters."""
         evidence, due_at_s = self.evidence, 0.0
         while True:
@@ -150,15 +151,28 @@ class WitnessReader:
             )
             if not (is_due or evidence.is_backup_unknown):
                 continue
-            request_count = evidence.request_count
+            request_count, voter_record = evidence.request_count, evidence.voter_record
             try:
-                records = await _call_in_thread(partial(read, evidence.voter_record))
+                records = await self._exchange_records(voter_record)
             except (OSError, ExactringError) as error:
                 evidence.backup_problem = str(error) or repr(error)
                 await asyncio.sleep(RETRY_INTERVAL_S)
             else:
                 evidence.add_backup_records(records, request_count)
                 due_at_s = time.monotonic() + self._run.options.failure_timeout_s
+
+    async def _exchange_records(self, voter_record: CommitRecord | None) -> list[CommitRecord]:
+        """Return those of the backup. Beside it, those of --output count only as publications."""
+        records: list[CommitRecord] = []
+        if self._output_records and self._uses_output():
+            read = partial(self._read_output, self._output_records, voter_record)
+            records = await _call_in_thread(read)
+        if (path := self._backup_path) is None:
+            return records
+        for record in records:
+            if not record.coordination.backup_path:
+                self.evidence.add_notice(record)
+        return await _call_in_thread(partial(self._read_records, path, voter_record))
 
     async def _serve_history(self, path: Path) -> None:
         evidence = self.evidence

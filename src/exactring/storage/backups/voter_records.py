@@ -46,6 +46,10 @@ class VoterRecords:
         final = (_read_record(path) for name, path in files.items() if name.endswith(_FINAL_SUFFIX))
         return list(dict.fromkeys((*records, *filter(None, final))))
 
+    def delete_earlier_records(self) -> None:
+        for path in itertools.chain(*_group_paths(list_files(self._directory)).values()):
+            path.unlink(missing_ok=True)
+
     def has_final_record(self, run_id: str) -> bool:
         path = self._directory / (run_id + _FINAL_SUFFIX)
         return bool(read_file(path)) and _read_record(path) is not None

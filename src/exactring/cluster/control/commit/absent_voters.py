@@ -83,6 +83,7 @@ class AbsentVoters:
             replaced = tuple(sorted(run_ids - {record.run_id}))
         coordination = replace(
             own,
+            output_path=own.output_path if earlier.output_path or not own.backup_path else None,
             has_retire_after=own.has_retire_after or earlier.has_retire_after,
             has_earlier_store=is_takeover or earlier.has_earlier_store,
             urls=tuple(sorted(self._evidence.coordinator_urls)),

@@ -10,7 +10,7 @@ import math
 from exactring.cluster.consensus.skipped_voters import get_confirmed_order
 from exactring.cluster.control.context import Context
 from exactring.cluster.control.events import Resign
-from exactring.storage.commit_record import CommitRecord, History, Membership
+from exactring.storage.commit_record import CommitRecord, History, MachineId, Membership
 
 
 class BackupFence:
@@ -26,7 +26,7 @@ class BackupFence:
         self._requested_order: tuple[int, int] | None = None
         self._requested_at_s = math.inf
         self._is_new_run = head is None
-        self._earlier_voters = set(head.record.members if head else ())
+        self._has_earlier_term, self._earlier_voters = head is not None, set[MachineId]()
 
     @property
     def is_overdue(self) -> bool:
@@ -75,15 +75,15 @@ class BackupFence:
         """Tell the backup of a new run, an edit and any other change of voters, without waiting.
 
         It then reveals a store and a voter's disk that are both restored from snapshots. That
-        takes a voter that was dropped, so --output needs no record until then.
+        takes a dropped voter, so --output needs no record until the first term drops one or ends.
         """
         last = self._recorded
         if last and _describe_voters(last) == _describe_voters(published):
             return
         self._earlier_voters.update(published.members)
-        has_dropped_voter = len(self._earlier_voters) > len(published.members)
+        lacks_voter = self._has_earlier_term or len(self._earlier_voters) > len(published.members)
         is_unfinished = published.head_step < self._context.last_step
-        is_due = self._evidence.has_backup or (is_unfinished and bool(last or has_dropped_voter))
+        is_due = self._evidence.has_backup or (is_unfinished and bool(last or lacks_voter))
         is_deferred = bool(published.unconfirmed) or self._is_required
         if is_due and self._evidence.has_voter_records and not is_deferred:
             self._recorded = published

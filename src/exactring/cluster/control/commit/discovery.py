@@ -547,7 +547,9 @@ def _describe_wait(decision: Decision) -> str:
             f"Start them or, to begin a new run, {forced_retirement}"
         )
     reason = describe_missing_quorum(list(decision.missing_machines))
-    if decision.source == "backup" and not decision.newest.coordination.output_path:
+    coordination = decision.newest.coordination
+    is_output = coordination.output_path and not coordination.backup_path
+    if decision.source == "backup" and not is_output:
         step = decision.newest.step
         suffix = f"The backup has step {step} of their run; if they are all lost, resume from it"
         return f"{reason}. {suffix}"
