@@ -15,9 +15,9 @@ from exactring import api
 from exactring.audit import export
 from exactring.audit.archive_recomputation import ArchiveRecomputer
 from exactring.audit.report.page import write_report
-from exactring.cluster.coordinator.job_guard import FOLLOWED_JOB_FILE
 from exactring.errors import IncompleteCopyError, InputError
 from exactring.saved_state.checksums import write_checksums
+from exactring.storage.directories.run_directory import FOLLOWED_JOB_FILE
 from tests.support import commands
 from tests.support.backups import flip_bit, train_job
 from tests.support.bundles import append_ledger_step, forge_ledger
@@ -332,6 +332,25 @@ def test_a_ring_replay_is_repeated_after_its_machines_have_exited(original, tmp_
         assert "took no part" in run_command(*arguments, tmp_path / "new", exit_code=2).stderr
         assert not (tmp_path / "new/replay-result.json").exists()
     assert run_json_command(*arguments, tmp_path / "run")["verdict"] == "complete"
+
+
+@pytest.mark.parametrize("is_leader_running", [True, False])
+def test_a_new_directory_cannot_join_a_finished_replay(original, tmp_path, is_leader_running):
+    """It would follow the finished leader, or adopt the last step from the running machines."""
+    options = "--parallel-intervals", 1, "--store", f"sqlite://{tmp_path}/store.sqlite"
+    with ExitStack() as stack:
+        leader, url = start_coordinator(stack, original.bundle, tmp_path / "run", *options)
+        for name in "ab":
+            start_machine(stack, url, tmp_path / name)
+        wait_for_status(url, lambda status: status.state == "finished")
+        if not is_leader_running:
+            leader.terminate()
+            leader.wait(COMMAND_TIMEOUT_S)
+        address = "127.0.0.1:0" if is_leader_running else url.removeprefix("http://")
+        options += "--run-dir", tmp_path / "new", "--listen", address, "--exit-when-done"
+        for _ in range(2):
+            result = run_command("coordinator", original.bundle, *options, exit_code=2)
+            assert "took no part" in result.stderr
 
 
 def test_a_ring_replay_repeats_a_mismatch_that_only_its_store_has(ended, tmp_path):

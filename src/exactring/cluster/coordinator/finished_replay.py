@@ -5,32 +5,23 @@ import time
 from contextlib import suppress
 from functools import partial
 
-import msgspec
 from msgspec.structs import replace
 
 from exactring.cluster.coordinator.candidate import Candidate
 from exactring.cluster.coordinator.finished_outputs import VOTER_TIMEOUT_FACTOR, FinishedOutputs
-from exactring.cluster.coordinator.job_guard import FOLLOWED_JOB_FILE
+from exactring.cluster.coordinator.replay_participants import (
+    find_participation_problem,
+    read_own_result,
+)
 from exactring.cluster.coordinator.storage import CoordinatorStorage, EventLog
 from exactring.cluster.settings import CoordinatorSettings, RunSettings
 from exactring.cluster.status import Status
 from exactring.cluster.store.backend import StoreError
 from exactring.cluster.store.election import POLL_INTERVAL_S
 from exactring.cluster.validation_log import add_logged_results
-from exactring.datasets.regular_files import InvalidFileError, read_regular_file
 from exactring.errors import InputError, MismatchError
 from exactring.storage.commit_record import CommitRecord, Failure
-from exactring.storage.directories.run_directory import REPLAY_RESULT_FILE
 from exactring.system.background import start_daemon_call
-from exactring.system.decoding import DECODE_ERRORS
-from exactring.system.files import find_file
-
-
-class _StoredResult(msgspec.Struct):
-    verdict: str
-    message: str
-    saved_step: int | None
-    bundle_hash: str | None = None
 
 
 async def wait_for_finished_replay(
@@ -64,8 +55,10 @@ async def wait_for_finished_replay(
                 if not (is_last_step or failure):
                     failure = await _read_mismatch(settings, storage, record)
                 has_ended = is_last_step or failure
-                if has_ended and not await _has_taken_part(settings, storage, record):
-                    return _build_refusal(settings, record)
+                if has_ended and (
+                    problem := await find_participation_problem(settings, storage, record)
+                ):
+                    return Status(state="failed", exit_code=InputError.exit_code, reason=problem)
                 events = await event_log.read_lines()
                 status = _build_status(run, record, events)
                 if failure:
@@ -85,49 +78,17 @@ async def wait_for_finished_replay(
         deadline_s = time.monotonic() + timeout_s
 
 
-async def _has_taken_part(
-    settings: CoordinatorSettings,
-    storage: CoordinatorStorage,
-    record: CommitRecord,
-) -> bool:
-    """Return whether this directory has led the replay of record, followed it or concluded it."""
-    mirrored = await storage.read_mirror_record()
-    has_followed = await asyncio.to_thread(find_file, settings.run_directory / FOLLOWED_JOB_FILE)
-    if has_followed or (mirrored and mirrored.run_id == record.run_id):
-        return True
-    return await asyncio.to_thread(_read_result, settings, record) is not None
-
-
-def _build_refusal(settings: CoordinatorSettings, record: CommitRecord) -> Status:
-    reason = (
-        f"--store has a replay of this bundle that has ended at step {record.step}, and --run-dir "
-        f"{settings.run_directory} took no part in it; its result is in the directory of its "
-        "leader. To replay again, use another --store, or another name in it"
-    )
-    return Status(state="failed", exit_code=InputError.exit_code, reason=reason)
-
-
 async def _read_mismatch(
     settings: CoordinatorSettings, storage: CoordinatorStorage, record: CommitRecord
 ) -> Failure | None:
     """A record has no mismatch, since other machines may compute that step correctly."""
-    result = await asyncio.to_thread(_read_result, settings, record)
+    result = await asyncio.to_thread(read_own_result, settings, record)
     if result and result.verdict == "mismatch":
         return Failure(MismatchError.exit_code, result.message)
     outcome, expected = await storage.read_outcome(), (record.public_run_id, record.step)
     is_mismatch = outcome is not None and outcome.exit_code == MismatchError.exit_code
     if outcome and is_mismatch and (outcome.run_id, outcome.saved_step) == expected:
         return Failure(outcome.exit_code, outcome.reason or "")  # another leader has found it
-    return None
-
-
-def _read_result(settings: CoordinatorSettings, record: CommitRecord) -> _StoredResult | None:
-    """Return this directory's result if it is of the bundle, and of the step of record."""
-    bundle, path = settings.run.replayed_bundle, settings.run_directory / REPLAY_RESULT_FILE
-    with suppress(FileNotFoundError, InvalidFileError, *DECODE_ERRORS):
-        result = msgspec.json.decode(read_regular_file(path), type=_StoredResult)
-        if bundle and (result.bundle_hash, result.saved_step) == (bundle.bundle_hash, record.step):
-            return result
     return None
 
 

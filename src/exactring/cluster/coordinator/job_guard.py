@@ -8,6 +8,7 @@ from contextlib import contextmanager, suppress
 import msgspec
 
 from exactring.cluster.coordinator.forwarding import Forwarder
+from exactring.cluster.coordinator.replay_participants import find_participation_problem
 from exactring.cluster.coordinator.storage import CoordinatorStorage
 from exactring.cluster.run_checks import find_foreign_run_problem
 from exactring.cluster.settings import CoordinatorSettings
@@ -22,12 +23,12 @@ from exactring.job.spec import Job
 from exactring.storage.commit_record import CommitRecord, hash_content
 from exactring.storage.directories.blobs import is_media_error
 from exactring.storage.directories.history import HistoryStore
+from exactring.storage.directories.run_directory import FOLLOWED_JOB_FILE
 from exactring.system.decoding import DECODE_ERRORS
 from exactring.system.files import write_durably
 from exactring.system.version import UNREPORTED_VERSION, find_version_problem
 
 REVISION_PATH = "/v1/revision"
-FOLLOWED_JOB_FILE = "followed-job.json"
 _logger = logging.getLogger(__name__)
 
 
@@ -77,6 +78,7 @@ class JobGuard:
         self._verdicts: dict[str | None, bool] = {}  # of _has_own_values, by lineage hash
         self._lock = asyncio.Lock()
         self.has_followed = False  # a leader that has published
+        self._is_admitted = settings.run.replay_id is None
 
     async def may_forward(self) -> bool:
         if not (self.has_followed or self._problem):
@@ -85,8 +87,10 @@ class JobGuard:
 
     async def wait_for_refusal(self) -> Status:
         """Return once the run is another job's, or has passed the from_step of this job's edit."""
+        await self._check_admission()
         while self._problem is None:
             await asyncio.sleep(POLL_INTERVAL_S)
+            await self._check_admission()
             if not self._is_settled:
                 await self._check_store()
                 await self._check_job()
@@ -100,6 +104,10 @@ class JobGuard:
                 record = await self._storage.read_stored_record()
                 break
             await asyncio.sleep(POLL_INTERVAL_S)
+        while not (await self._check_admission() or self._problem):
+            await asyncio.sleep(POLL_INTERVAL_S)
+        if not self._is_admitted and self._problem:
+            return _build_refusal(self._problem)
         return self.check_outcome(status, record)
 
     def check_outcome(self, status: Status, record: CommitRecord | None) -> Status:
@@ -112,6 +120,22 @@ class JobGuard:
             return _build_refusal(describe_refusal(problem))
         return status
 
+    async def _check_admission(self) -> bool:
+        """Refuse a new directory if its first read of the store shows a replay's last step.
+
+        It would sign a verdict without a step. Returns False for that, and while a read fails.
+        """
+        if not self._is_admitted:
+            with suppress(StoreError, OSError):
+                record, problem = await self._storage.read_stored_record(), None
+                if record and record.step == self._settings.run.options.until_step:
+                    problem = await find_participation_problem(
+                        self._settings, self._storage, record
+                    )
+                self._is_admitted |= problem is None
+                self._problem = self._problem or (None if self._is_admitted else problem)
+        return self._is_admitted
+
     async def _check_store(self) -> None:
         if self._storage.store.term_id is None and not self.has_followed:
             with suppress(StoreError):
@@ -122,6 +146,8 @@ class JobGuard:
     async def _check_job(self) -> None:
         store, run = self._storage.store, self._settings.run
         if store.term_id is not None or (leader_url := store.leader_url) is None:
+            return
+        if not await self._check_admission():  # following would count as taking part
             return
         content = await self._forwarder.fetch(leader_url + REVISION_PATH)
         try:
