@@ -90,6 +90,42 @@ def test_files_without_statistics_merge_in_order_or_are_few(tmp_path, file_count
     assert len(result.unmatched_sources) == file_count
 
 
+def test_an_appended_file_may_be_merged_too(tmp_path):
+    append_parts(root := tmp_path / "loans", map(build_rows, range(4)))
+    bundle = build_bundle(tmp_path, root, **ERASURE)
+    append_parts(root, [build_rows(4), build_rows(5)[:7]])
+    DeltaTable(root).optimize.compact()
+    result = rebuild_dataset(bundle, root, tmp_path / "rebuilt", snapshot=vacuum_table(root))
+    assert result.warnings[-1].startswith("47 further rows")
+
+
+def build_random_rows(seed, row_count):
+    """Each part has nearly the same bounds."""
+    generator = np.random.default_rng(seed)
+    keys = [f"L{number}" for number in generator.integers(10**9, 10**10, row_count)]
+    numbers = {name: generator.integers(0, 2, row_count) for name in ("income", "note", "default")}
+    return pa.table({"id": keys, **numbers})
+
+
+@pytest.mark.parametrize("is_erased", [False, True])
+@pytest.mark.parametrize(("file_count", "row_count"), [(3, 20_000), (7, 3000)])
+def test_cell_hashes_locate_batches_and_files(tmp_path, file_count, row_count, is_erased):
+    parts = [build_random_rows(seed, row_count) for seed in range(file_count)]
+    table = create_iceberg_table(root := tmp_path / "loans", parts[0].schema)
+    for rows in parts:
+        table.append(rows)
+    keys = [rows["id"][index].as_py() for rows in parts for index in (5, 1500)]
+    bundle = build_bundle(
+        tmp_path, root, keys=["id"], excluded_filters=[exclude_values("id", *keys)]
+    )
+    parts = [parts[index * 2 % file_count] for index in range(file_count)]
+    rows = pa.concat_tables(x[i : i + 8192] for i in range(0, row_count, 8192) for x in parts)
+    table.overwrite(rows.filter([not is_erased or x not in keys for x in rows["id"].to_pylist()]))
+    snapshot = table.current_snapshot().snapshot_id
+    result = rebuild_dataset(bundle, root, tmp_path / "rebuilt", snapshot=snapshot)
+    assert len(result.unmatched_sources) == file_count
+
+
 @pytest.mark.parametrize("column", ["income", "note"])
 @pytest.mark.parametrize("options", [ERASURE, {}], ids=["exclusions", "none"])
 def test_an_edit_in_merged_files_never_passes(tmp_path, column, options):

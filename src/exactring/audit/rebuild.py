@@ -20,7 +20,7 @@ from exactring.ingest.rebuild.claims import Claims, FalseLineageError, decode_op
 from exactring.ingest.rebuild.input_files import (
     find_original_names,
     list_input_files,
-    read_recorded_statistics,
+    read_table_history,
 )
 from exactring.ingest.rebuild.pairing import (
     MAX_PAIRING_COUNT,
@@ -108,12 +108,17 @@ def rebuild_dataset(
     if merged_files:  # a wrong guess of their rows shows no edit, so only a success counts
         from exactring.ingest.rebuild.merged_files import list_merged_pairings  # it needs pyroaring
 
-        statistics = read_recorded_statistics(merged_files[0].source, lineage.snapshots)
-        guesses = list_merged_pairings(unmerged, merged_files, statistics)
-        for guess in itertools.islice((x for x in guesses if x not in tried), MAX_PAIRING_COUNT):
+        history = read_table_history(merged_files[0].source, lineage.snapshots)
+        guesses = list_merged_pairings(claims, unmerged, merged_files, history)
+        untried = (item for item in guesses if item[0] not in tried)
+        for guess, unread_count in itertools.islice(untried, MAX_PAIRING_COUNT):
             result = _try_pairing(claims, guess, files, output_directory, worker_count, scheduler)
             if isinstance(result, RebuildResult):
-                return result
+                warning = (
+                    f"{unread_count} further rows in the merged files of snapshot {snapshot} were "
+                    "not read, so it is not the dataset's whole source"
+                )
+                return result._replace(warnings=result.warnings + [warning] * bool(unread_count))
             tried.append(guess)
     if not matcher.is_exhaustive and (
         excluded.included_count < excluded.record_count or not edited

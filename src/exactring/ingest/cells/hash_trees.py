@@ -146,6 +146,14 @@ def summarize_tree(tree: CellTree, range_stops: Sequence[int] | None = None) -> 
     return RangeHashes(range_stops=list(range_stops), columns=columns)
 
 
+def hash_range(tree: CellTree, record_count: int) -> bytes:
+    """Return the digest of a tree of one column and one range, which is not the last."""
+    subtrees: list[Subtree] = []
+    for subtree in tree.subtrees:
+        _push_subtree(subtrees, subtree, tree.widths, _get_range_size(record_count))
+    return _encode_entry(np.stack([item.words[0] for item in subtrees]))[:16]
+
+
 def _get_range_size(record_count: int) -> int:
     """Return the size beyond which subtrees are not joined. It never falls as the count rises."""
     return max(MIN_RANGE_RECORD_COUNT, 1 << ((record_count - 1) // _MAX_RANGE_COUNT).bit_length())

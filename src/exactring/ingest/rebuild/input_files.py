@@ -3,6 +3,7 @@
 import os
 from collections.abc import Sequence
 from pathlib import Path
+from typing import NamedTuple
 
 from exactring.datasets.stored_lineage import TableSnapshot
 from exactring.errors import InputError, MismatchError
@@ -12,6 +13,11 @@ from exactring.ingest.sources.snapshots.tables import FileSizeError, has_format
 from exactring.ingest.sources.snapshots.values import FileStatistics, SnapshotChoice
 from exactring.ingest.sources.source import Source
 from exactring.object_store import parse_path
+
+
+class TableHistory(NamedTuple):
+    statistics: dict[str, FileStatistics]  # of the recorded snapshot, by file name
+    appended_row_counts: list[int]  # by file that was appended since then
 
 
 def list_input_files(
@@ -80,18 +86,18 @@ def find_original_names(
     return iceberg_history.find_original_names(path.absolute(), earlier, later)
 
 
-def read_recorded_statistics(
-    source: Source, recorded: Sequence[TableSnapshot]
-) -> dict[str, FileStatistics]:
-    """Return those of the recorded snapshot of the table that has source. Only Delta keeps them."""
+def read_table_history(source: Source, recorded: Sequence[TableSnapshot]) -> TableHistory:
+    """Return that of the table that has source. Only Delta keeps one after a vacuum."""
     assert source.snapshot_file is not None
     snapshot = source.snapshot_file.snapshot
     if [snapshot.format, *(item.format for item in recorded)] != ["delta", "delta"]:
-        return {}
+        return TableHistory({}, [])
     from exactring.ingest.sources.snapshots import delta  # it needs deltalake
 
-    version = listing.parse_snapshot_id(recorded[0].snapshot_id)
-    return delta.read_statistics(parse_path(snapshot.location), version)
+    root = parse_path(snapshot.location)
+    earlier, later = map(listing.parse_snapshot_id, (recorded[0].snapshot_id, snapshot.snapshot_id))
+    row_counts = delta_log.list_appended_row_counts(root, earlier, later)
+    return TableHistory(delta.read_statistics(root, earlier), row_counts)
 
 
 def _list_paths(inputs: listing.Inputs) -> list[Path]:

@@ -6,6 +6,7 @@ Each result is only a guess, which the cell hashes and the dataset hash then pro
 import array
 import dataclasses
 import functools
+import itertools
 import operator
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import suppress
@@ -20,12 +21,15 @@ from pyroaring import BitMap64
 from exactring.datasets.stored_lineage import SourceRecord
 from exactring.engines.engine import map_chunks
 from exactring.ingest.options import Dialect, normalize_name
+from exactring.ingest.rebuild.claims import Claims
+from exactring.ingest.rebuild.input_files import TableHistory
 from exactring.ingest.rebuild.pairing import (
     MergedFile,
     PairedSource,
     Pairing,
     may_share_partition,
 )
+from exactring.ingest.rebuild.range_probes import RangeProber
 from exactring.ingest.sources.request import ReadRequest
 from exactring.ingest.sources.snapshots.deletions import encode_deletions
 from exactring.ingest.sources.snapshots.reader import read_deleted_rows
@@ -33,6 +37,8 @@ from exactring.ingest.sources.snapshots.values import FileStatistics, decode_con
 from exactring.ingest.sources.source import Source
 from exactring.ingest.sources.source_reader import split_source
 
+_BATCH_ROW_COUNT = 8192  # in which deltalake reads, and interleaves, the files that it merges
+_ERASURE_CHOICES = (True,), (False,), (True, False)
 _MAX_COMPARISON_COUNT = 1 << 30  # of a row with the statistics of one source file
 _MAX_EXTREME_ROW_COUNT = 256  # a more frequent value locates no source
 _MAX_SEARCH_STEP_COUNT = 20_000
@@ -50,8 +56,17 @@ class _Fit(NamedTuple):
         return sum(rows.range_cardinality(start, stop) == 0 for rows in rare)
 
 
+class _Piece(NamedTuple):
+    """Rows that stay together: a source, one batch of a source, or an appended file."""
+
+    record_index: int | None  # in the pairing; None for an appended file
+    records: range
+    erased_count: int  # its rows after an erasure
+    previous_index: int | None = None  # of the piece that precedes it in its source
+
+
 class _Placement(NamedTuple):
-    record_index: int
+    piece_index: int
     file_index: int
     rows: BitMap64  # they count the file's live rows
 
@@ -63,71 +78,116 @@ class _SearchState(NamedTuple):
 
 
 def list_merged_pairings(
-    pairing: Pairing, files: Sequence[MergedFile], statistics: Mapping[str, FileStatistics]
-) -> Iterator[Pairing]:
-    """Complete pairing in each way in which files consist of whole sources that it lacks.
+    claims: Claims, pairing: Pairing, files: Sequence[MergedFile], history: TableHistory
+) -> Iterator[tuple[Pairing, int]]:
+    """Complete pairing in each way in which files have the sources that it lacks.
 
-    statistics is by file name, and of the recorded snapshot. It may be empty.
+    Also yields how many rows of the files that it uses belong to no source.
     """
     records = {index: item.record for index, item in enumerate(pairing) if item.source is None}
-    required = {index for index, record in records.items() if record.included_count}
-    fits = _find_fits(records, files, statistics)
+    fits = _find_fits(records, files, history.statistics)
+    prober = RangeProber(claims, [item.source for item in files])
+    ranges = {index: range(*record.records or (0, 0)) for index, record in records.items()}
+    wholes = [_Piece(index, x, records[index].included_count or 0) for index, x in ranges.items()]
+    attempts: list[tuple[list[_Piece], RangeProber | None]] = [(wholes, None)]
+    if any(map(prober.find_range, ranges.values())):  # a converted column fails each probe
+        batches = _split_batches(claims, ranges, prober)
+        attempts[:0] = [(pieces, prober) for pieces in (wholes, batches) if pieces]
+    appended = [_Piece(None, range(count), count) for count in history.appended_row_counts]
     # A source has lost all its excluded records or none, and mostly the others have done the same.
-    erased = {index: {record.included_count or 0} for index, record in records.items()}
-    whole = {index: {record.row_count or 0} for index, record in records.items()}
-    for sizes in erased, whole, {index: erased[index] | whole[index] for index in records}:
-        for placements in _search_placements(files, fits, sizes, required):
-            yield _build_pairing(pairing, files, placements)
+    for (pieces, used_prober), erasures in itertools.product(attempts, _ERASURE_CHOICES):
+        search = _Search([*pieces, *appended], files, fits, used_prober, erasures)
+        for rows in search.list_source_rows():
+            yield _build_pairing(pairing, files, rows)
 
 
-def _search_placements(
-    files: Sequence[MergedFile],
-    fits: Sequence[Mapping[int, _Fit]],
-    sizes: Mapping[int, set[int]],
-    required: set[int],
-) -> Iterator[Sequence[_Placement]]:
-    """Search depth first. sizes has each record's possible counts of rows."""
-    stack, step_count = [iter([_SearchState(0, 0, ())])], 0
-    while stack and (step_count := step_count + 1) <= _MAX_SEARCH_STEP_COUNT:
-        if (state := next(stack[-1], None)) is None:
-            stack.pop()
-        elif state.offset == 0 and required <= {item.record_index for item in state.placements}:
-            yield state.placements
-        elif (index := state.file_index) < len(files):
-            stack.append(_list_next_states(state, files[index].row_count, fits[index], sizes))
+def _split_batches(
+    claims: Claims, ranges: Mapping[int, range], prober: RangeProber
+) -> list[_Piece]:
+    """Return none unless the cell hashes can tell all full batches apart."""
+    pieces: list[_Piece] = []
+    for index, records in ranges.items():
+        for start in range(0, len(records), _BATCH_ROW_COUNT):
+            batch = records[start : start + _BATCH_ROW_COUNT]
+            is_last = batch.stop + _BATCH_ROW_COUNT > claims.manifest.record_count
+            if len(batch) == _BATCH_ROW_COUNT and not (is_last or prober.find_range(batch)):
+                return []
+            count = len(batch) - int(claims.excluded.build_mask(batch.start, batch.stop).sum())
+            pieces.append(_Piece(index, batch, count, len(pieces) - 1 if start else None))
+    return pieces if len(pieces) > len(ranges) else []
 
 
-def _list_next_states(
-    state: _SearchState,
-    row_count: int,
-    fits: Mapping[int, _Fit],
-    sizes: Mapping[int, set[int]],
-) -> Iterator[_SearchState]:
-    """A writer either interleaves its sources' batches, or writes one source after the other."""
-    file_index, offset, placements = state
-    placed = {item.record_index for item in placements}
-    candidates = {index: fit for index, fit in fits.items() if index not in placed}
-    if offset == 0:
-        exact = [
-            _Placement(i, file_index, x.rows)
+class _Search(NamedTuple):
+    pieces: Sequence[_Piece]
+    files: Sequence[MergedFile]
+    fits: Sequence[Mapping[int, _Fit]]  # by file and record index
+    prober: RangeProber | None
+    erasures: tuple[bool, ...]  # whether a piece may have lost its excluded rows, or kept them
+
+    def list_source_rows(self) -> Iterator[dict[int, tuple[int, BitMap64]]]:
+        """Search depth first. Yields by record index a file's index and its rows."""
+        pieces = dict(enumerate(self.pieces))
+        required = {i for i, x in pieces.items() if x.record_index is not None and x.erased_count}
+        stack, step_count = [iter([_SearchState(0, 0, ())])], 0
+        while stack and (step_count := step_count + 1) <= _MAX_SEARCH_STEP_COUNT:
+            if (state := next(stack[-1], None)) is None:
+                stack.pop()
+            elif state.offset == 0 and required <= {item.piece_index for item in state.placements}:
+                result: dict[int, tuple[int, BitMap64]] = {}
+                for piece_index, file_index, rows in state.placements:
+                    if (index := pieces[piece_index].record_index) is not None:
+                        result.setdefault(index, (file_index, BitMap64()))[1].update(rows)
+                yield result
+            elif state.file_index < len(self.files):
+                stack.append(self._list_next_states(state))
+
+    def _list_sizes(self, piece: _Piece) -> set[int]:
+        return {piece.erased_count if x else len(piece.records) for x in self.erasures} - {0}
+
+    def _list_next_states(self, state: _SearchState) -> Iterator[_SearchState]:
+        file_index, offset, placements = state
+        row_count, fits = self.files[file_index].row_count, self.fits[file_index]
+        placed = {item.piece_index: item.file_index for item in placements}
+        candidates = {
+            index: piece
+            for index, piece in enumerate(self.pieces)
+            if index not in placed
+            and (piece.previous_index is None or placed.get(piece.previous_index) == file_index)
+        }
+        sources = {
+            i: fits[x.record_index]
             for i, x in candidates.items()
-            if len(x.rows) in sizes[i] - {0}
+            if x.record_index is not None and x.record_index in fits
+        }
+        if offset == 0:  # with disjoint bounds, the rows may be interleaved in any way
+            exact = [
+                _Placement(index, file_index, fit.rows)
+                for index, fit in sources.items()
+                if len(fit.rows) in self._list_sizes(candidates[index])
+            ]
+            covered = functools.reduce(operator.or_, (item.rows for item in exact), BitMap64())
+            if 0 < len(covered) == sum(len(item.rows) for item in exact):
+                yield _SearchState(file_index + 1, 0, (*placements, *exact))
+        ranges: list[tuple[float, int, int]] = [
+            (fit.count_missing_extremes(offset, offset + size), index, offset + size)
+            for index, fit in sources.items()
+            for size in self._list_sizes(candidates[index])
+            if fit.rows.contains_range(offset, offset + size)
+            and (
+                self.prober is None
+                or self.prober.match_rows(file_index, offset, candidates[index].records, size)
+            )
         ]
-        covered = functools.reduce(operator.or_, (item.rows for item in exact), BitMap64())
-        if len(covered) == sum(len(item.rows) for item in exact) == row_count:
-            yield _SearchState(file_index + 1, 0, (*placements, *exact))
-    ranges = [
-        (fit.count_missing_extremes(offset, stop), index, stop)
-        for index, fit in candidates.items()
-        for stop in (offset + size for size in sizes[index] if 0 < size <= row_count - offset)
-        if fit.rows.contains_range(offset, stop)
-    ]
-    for _, index, stop in sorted(ranges):
-        placement = _Placement(index, file_index, _build_range(offset, stop))
-        position = (file_index, stop) if stop < row_count else (file_index + 1, 0)
-        yield _SearchState(*position, (*placements, placement))
-    if offset == 0:  # the file may have been appended
-        yield _SearchState(file_index + 1, 0, placements)
+        # An appended file is likelier than a source that lacks an extreme.
+        appended = {x.erased_count: i for i, x in candidates.items() if x.record_index is None}
+        ranges += [(0.5, i, offset + n) for n, i in appended.items() if 0 < n <= row_count - offset]
+        for _, index, stop in sorted(ranges):
+            placement = _Placement(index, file_index, _build_range(offset, stop))
+            position = (file_index, stop) if stop < row_count else (file_index + 1, 0)
+            if offset or stop < row_count or index in sources:
+                yield _SearchState(*position, (*placements, placement))
+        if offset == 0:  # the file itself may have been appended
+            yield _SearchState(file_index + 1, 0, placements)
 
 
 def _build_range(start: int, stop: int) -> BitMap64:
@@ -201,17 +261,17 @@ def _add_fitting_rows(fit: _Fit, table: pa.Table, offset: int, statistics: FileS
 
 
 def _build_pairing(
-    pairing: Pairing, files: Sequence[MergedFile], placements: Sequence[_Placement]
-) -> Pairing:
-    result = [*pairing]
-    for index, file_index, rows in placements:
+    pairing: Pairing, files: Sequence[MergedFile], source_rows: Mapping[int, tuple[int, BitMap64]]
+) -> tuple[Pairing, int]:
+    result, unread_counts = [*pairing], dict[int, int]()
+    for index, (file_index, rows) in source_rows.items():
         source, actual, row_count = files[file_index]
+        unread_counts[file_index] = unread_counts.get(file_index, row_count) - len(rows)
         if is_merged := len(rows) < row_count:
-            source = _select_rows(
-                dataclasses.replace(source, sha256=actual.sha256), row_count, rows
-            )
+            source = dataclasses.replace(source, sha256=actual.sha256)
+            source = _select_rows(source, row_count, rows)
         result[index] = PairedSource(pairing[index].record, source, False, is_merged)
-    return result
+    return result, sum(unread_counts.values())
 
 
 def _select_rows(source: Source, row_count: int, rows: BitMap64) -> Source:

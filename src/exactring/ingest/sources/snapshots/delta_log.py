@@ -5,7 +5,7 @@ import json
 import re
 import zlib
 from collections import Counter, defaultdict
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from pathlib import Path
 from typing import Any
 from urllib.parse import unquote
@@ -100,11 +100,7 @@ def find_original_names(root: Path, earlier_version: int, version: int) -> dict[
     A commit tells that only for a partition in which it removes one file and adds one.
     """
     original_names: dict[str, str] = {}
-    for commit_version in range(earlier_version + 1, version + 1):
-        try:
-            actions = _parse_actions((root / f"_delta_log/{commit_version:020}.json").read_bytes())
-        except FileNotFoundError:  # it has expired
-            continue
+    for actions in _read_later_commits(root, earlier_version, version):
         names = defaultdict[tuple[str, str], set[str]](set)
         for action in actions:
             for kind in filter(action.get, ("add", "remove")):
@@ -116,6 +112,28 @@ def find_original_names(root: Path, earlier_version: int, version: int) -> dict[
             if len(added) == len(removed) == 1:
                 original_names[added.pop()] = original_names.get(name := removed.pop(), name)
     return original_names
+
+
+def list_appended_row_counts(root: Path, earlier_version: int, version: int) -> list[int]:
+    """Return those of the files that the later commits added without removing one."""
+    return [
+        json.loads(action["add"].get("stats") or "{}").get("numRecords") or 0
+        for actions in _read_later_commits(root, earlier_version, version)
+        if not any(action.get("remove") for action in actions)
+        for action in actions
+        if action.get("add")
+    ]
+
+
+def _read_later_commits(
+    root: Path, earlier_version: int, version: int
+) -> Iterator[list[dict[str, Any]]]:
+    for commit_version in range(earlier_version + 1, version + 1):
+        try:
+            content = (root / f"_delta_log/{commit_version:020}.json").read_bytes()
+        except FileNotFoundError:  # it has expired
+            continue
+        yield _parse_actions(content)
 
 
 def _check_commits(commits: Mapping[int, Path], checksum_directory: Path) -> None:
