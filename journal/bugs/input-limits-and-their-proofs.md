@@ -12,14 +12,15 @@ Tests are below `tests/`. A quoted name is a pair of `support/ingest/equal_weeks
 | A rare new length among names | "new short name, ..."; "new long name, ..."; "new short address, ..." | The same |
 | Refused: a series after a deletion, in a window or in a panel | "deletion and a new series, ..."; "series in a rolling window, ..."; "series in a panel, ..." | [Campaigns](../unexplained-key-layouts.md); [accepting it after a deletion](masked-erasures-pass-as-a-series.md) was undone |
 | Refused: an excluded number under another prefix | "new branch, ..."; "series with the excluded number, ..."; "counter that reaches the excluded number, ..." | [Listing more affixes](ordinary-weeks-equal-changed-keys.md) |
-| The same for an earlier key, after a bundle of 0.2.0 | `test_bundle_of_reader_5_does_not_show_a_key_with_the_digits_of_an_excluded_one`. The file's SHA-256 could excuse only a file of which no byte has changed; that was not built | [Fixed after a dataset](new-released-dataset-lacks-companions.md) |
+| The same for an earlier key, in a changed file after a bundle of 0.2.0 | `test_bundle_of_reader_5_does_not_show_a_key_with_the_digits_of_an_excluded_one` | [Fixed after a dataset, and for an unchanged file](new-released-dataset-lacks-companions.md) |
 | Refused: short counters at a round number | "counters that reach 10 in a window, ..."; "... in a panel, ..." | [Counting distinct numbers](ordinary-weeks-equal-changed-keys.md) |
 | Refused: a hexadecimal counter | "hexadecimal counter in a window, or a mask" | |
 | Refused: only new random keys in another spelling | "new uuids without hyphens, ..."; the three "new random keys ..." | |
 | Refused: a longer amount around an excluded fraction | "larger amounts that end in the excluded one, ..." | [Three rules](new-extended-fraction-escapes.md) |
 | Refused: a new placeholder among ignored amounts | "placeholder among ignored amounts, or masked copies" | [It can be declared](new-ignored-column-gains-placeholder.md) |
-| Fractions of several sizes that are renumbered | "larger amounts, ..."; "larger ignored amounts, ..."; "file of larger ignored amounts, ..." | [Three rules](new-extended-fraction-escapes.md) |
-| A deleted borrower's categories: no sampled identifier, or a bundle of d4ffc713 | `test_parent_without_a_sample_is_equal_for_a_snapshot_and_for_new_loans` | [Judging by the vocabularies](new-restated-week-keeps-erased-category.md) or [by any sample](new-label-shows-false-snapshot.md) erased trained rows. [Fixed after a dataset](new-earlier-dataset-hides-snapshot.md) |
+| Refused: the first dates of an empty column, or a code like `2021-13` | None is built. A digest does not show whether an unmatched value is a period, and `2021-13` may be a wrong date | [Accepting them lost erasures](new-empty-column-loses-period.md). One restatement ends the refusal |
+| Fractions of several sizes that are renumbered, or extended to an earlier size | "larger amounts, ..."; "larger amount of an earlier size, ..."; "larger ignored amounts, ..."; "file of larger ignored amounts, ..." | [Three rules](new-extended-fraction-escapes.md) |
+| A deleted borrower's categories: no sampled identifier, or a bundle of d4ffc713 | `test_parent_without_a_sample_is_equal_for_a_snapshot_and_for_new_loans` | [Judging by the vocabularies](new-restated-week-keeps-erased-category.md) or [by any sample](new-label-shows-false-snapshot.md) erased trained rows. [Fixed after a dataset](new-earlier-dataset-hides-snapshot.md). A sample of every ignored column would help later weeks, but was not built: a bundle would have guessable hashes of the names and addresses that the user ignored |
 | The same, restated in another form | `test_snapshot_in_another_form_has_the_bytes_of_new_loans` | The same |
 | Midnights of another time zone database | `test_midnight_of_another_database_has_the_bytes_of_a_time_of_day` | [KB54](KB54-notes-follow-python-unicode.md) |
 | Another unit of durations, by a small factor or with other odds | `test_another_unit_has_the_bytes_of_another_portfolio` | [KB16](KB16-small-unit-factors.md); [the factor of 1.5 with few events](new-few-events-hide-another-unit.md) |

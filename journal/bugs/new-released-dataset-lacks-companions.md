@@ -4,8 +4,8 @@
 
 **Cause.** Reader 5 stored no `companions`. The argument that nothing shows them holds for a bundle, but a dataset has its key files.
 
-**Fix.** `prepare --preprocessing` reads them from there, unless that dataset needed `--allow-unmatched`.
+**Fix.** `prepare --preprocessing` reads them from there, unless that dataset needed `--allow-unmatched`. After a bundle, the same goes for a file whose SHA-256 its lineage has.
 
-**Test.** The case "reader 5" of `test_earlier_key_with_the_digits_of_an_excluded_one_is_accepted` in `tests/ingest/keys/test_ambiguous_weeks.py`, and the three tests after it.
+**Test.** The case "reader 5" of `test_earlier_key_with_the_digits_of_an_excluded_one_is_accepted` in `tests/ingest/keys/test_ambiguous_weeks.py`, and the four tests after it.
 
 **Cost.** One pass over the key file in that week, for a text key with excluded values and many affixes, such as UUIDs.

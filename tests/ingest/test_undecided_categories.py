@@ -5,6 +5,7 @@ import itertools
 
 import pyarrow as pa
 import pyarrow.csv
+import pyarrow.parquet as pq
 import pytest
 
 from exactring.datasets.manifest import OTHER_CATEGORY
@@ -176,8 +177,12 @@ def test_grouped_category_has_the_bytes_of_a_decimal_type(preparer):
     numbers = pa.array([2]).cast(pa.decimal128(22, 3))
     pyarrow.csv.write_csv(pa.table({"id": numbers, "age": [21]}), sink := io.BytesIO())
     assert sink.getvalue().decode() == f'"id","age"\n{2000:_},21\n'.replace("_", ".")
-    batch = preparer.encode_inputs(preparer.write_file(sink.getvalue()), with_labels=False)
-    assert batch.categories[:, 0].tolist() == expected[:1]
+    table = pa.table({"id": numbers.cast(pa.string()), "age": [21]})
+    assert table["id"].to_pylist() == [f"{2000:_}".replace("_", ".")]
+    pq.write_table(table, path := preparer.directory / "texts.parquet")
+    for source in preparer.write_file(sink.getvalue()), path:
+        batch = preparer.encode_inputs(source, with_labels=False)
+        assert batch.categories[:, 0].tolist() == expected[:1]
 
 
 def test_later_dataset_of_reader_3_keeps_the_list_and_the_number_that_it_trained(preparer):

@@ -1,7 +1,7 @@
 """The dataset or bundle of --preprocessing, and the options that carry over from it."""
 
 import re
-from collections.abc import Collection, Iterator
+from collections.abc import Collection, Iterator, Sequence
 from contextlib import contextmanager
 from dataclasses import replace
 from pathlib import Path
@@ -20,7 +20,12 @@ from exactring.datasets.stored_exclusions import (
     EXCLUSIONS_NAME,
     read_bundle_lineage,
 )
-from exactring.datasets.stored_lineage import LINEAGE_NAME, DatasetLineage, read_dataset_lineage
+from exactring.datasets.stored_lineage import (
+    LINEAGE_NAME,
+    DatasetLineage,
+    SourceRecord,
+    read_dataset_lineage,
+)
 from exactring.datasets.stored_notation import (
     copy_date_rules,
 )
@@ -168,6 +173,12 @@ class ParentFiles:
                         f"{' '.join(options)}"
                     ) from error
             raise
+
+    def find_source_indices(self, sources: Sequence[SourceRecord]) -> set[int]:
+        """Return the indices of those of sources that have the bytes of one of its own files."""
+        lineage = self._read_lineage()
+        hashes = {item.sha256 for item in lineage.sources if item.sha256} if lineage else set()
+        return {index for index, item in enumerate(sources) if item.sha256 in hashes}
 
     def _check_rules(self, expected: ValueRules, given: ValueRules) -> None:
         """An option that is left out has its stored value."""

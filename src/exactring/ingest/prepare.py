@@ -190,7 +190,10 @@ def _run_stages(
             account, key_types = None, rebuild.get_key_types()
             exclusions = rebuild.get_dataset_exclusions().exclusions
         else:
-            account = account_exclusions(key_plan, read_plan, options, carried, evidence, warn)
+            unchanged = parent.files.find_source_indices(hashes.sources) if parent else ()
+            account = account_exclusions(
+                key_plan, read_plan, options, carried, evidence, warn, unchanged
+            )
             key_types, exclusions = account.key_types, account.exclusions
         start_phase("fit")
         fitted = fit_preprocessing(runner, scanned, options, parent, account, warn)

@@ -3,14 +3,20 @@
 import itertools
 import random
 
+import pyarrow.parquet as pq
 import pytest
 
 from exactring.datasets.manifest import get_keys_name
 from exactring.errors import InputError
 from exactring.ingest.options import Dialect
-from tests.support.exclusions import exclude_range, write_bundle_preprocessing
+from tests.support.exclusions import (
+    exclude_range,
+    exclude_values,
+    list_excluded,
+    write_bundle_preprocessing,
+)
 from tests.support.ingest.equal_weeks import read_comparable_files
-from tests.support.ingest.weekly_keys import prepare_week
+from tests.support.ingest.weekly_keys import build_key_table, prepare_week
 
 BRANCHES = ["".join(letters) for letters in itertools.product("ABCDEFGH", repeat=3)]
 NUMBERS = [str(number) for number in range(100_000, 100_600)]
@@ -127,6 +133,23 @@ def test_bundle_of_reader_5_does_not_show_a_key_with_the_digits_of_an_excluded_o
         with pytest.raises(InputError, match=f"'{keys[21]}' that contain an excluded key"):
             prepare_week(preparer, [keys], preprocessing=bundle)
     assert exclusions[0] == exclusions[1]
+
+
+def test_source_file_of_a_bundle_of_reader_5_has_no_changed_key(preparer):
+    keys, dialect = OVERLAPPING_KEYS, Dialect(reader_version=5)
+    paths = [preparer.directory / f"{index}.parquet" for index in range(2)]
+    pq.write_table(build_key_table(keys), paths[0])
+    pq.write_table(build_key_table([f"ZZZ{keys[19][3:]}"]), paths[1])
+    preparer.prepare_inputs(
+        paths[0], dialect, keys=["id"], excluded_filters=[exclude_values("id", keys[19])]
+    )
+    bundle = write_bundle_preprocessing(preparer.output)
+    assert list_excluded(preparer.prepare_inputs(paths[0], preprocessing=bundle)) == [19]
+    for _ in range(2):
+        with pytest.raises(InputError, match="that contain an excluded key"):
+            preparer.prepare_inputs(paths, preprocessing=bundle)
+        preparer.prepare_inputs(paths, preprocessing=bundle, allow_unmatched=["id"])
+        bundle = write_bundle_preprocessing(preparer.output)
 
 
 def test_dataset_of_reader_5_without_its_key_file_carries_its_exclusions(preparer):

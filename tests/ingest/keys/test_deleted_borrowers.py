@@ -7,7 +7,7 @@ import pytest
 
 from exactring.ingest.options import Dialect
 from tests.support.exclusions import exclude_values, write_bundle_preprocessing
-from tests.support.ingest.equal_weeks import read_comparable_files
+from tests.support.ingest.equal_weeks import hash_key, read_comparable_files
 
 SNAPSHOT = [borrower for borrower in range(3000) if borrower != 7]
 HISTORIES = {
@@ -119,8 +119,10 @@ def test_parent_without_a_sample_is_equal_for_a_snapshot_and_for_new_loans(prepa
     assert parents[:3] == parents[3:]
 
 
-def test_snapshot_in_another_form_has_the_bytes_of_new_loans(preparer):
-    snapshot = build_loans(SNAPSHOT, "M{}")
+@pytest.mark.parametrize("format_key", [hash_key, "M{}".format])
+def test_snapshot_in_another_form_has_the_bytes_of_new_loans(preparer, format_key):
+    """The new loans have random keys, or a series of their own that counts from 0 too."""
+    snapshot = build_loans(SNAPSHOT).set_column(0, "id", [[*map(format_key, SNAPSHOT * 2)]])
     new_loans = build_loans([3000 + item for item in SNAPSHOT]).set_column(0, "id", snapshot["id"])
     assert snapshot.equals(new_loans)
     first = preparer.prepare_inputs(build_loans(range(3000)), **HISTORIES["restated"][0])
@@ -128,7 +130,7 @@ def test_snapshot_in_another_form_has_the_bytes_of_new_loans(preparer):
         new_loans,
         preprocessing=preparer.output,
         lifted_exclusions=["id"],
-        excluded_filters=[exclude_values("id", "M3", "M7")],
+        excluded_filters=[exclude_values("id", format_key(3), format_key(7))],
     )
     assert count_erased_keys(first, second) == 0 and "They stay" in str(second.warnings)
 

@@ -142,6 +142,11 @@ ACCEPTED = {
     "larger amounts, or renumbered copies": build_pair(
         FRACTIONS, FRACTIONS, LARGER_FRACTIONS, BORROWERS
     ),
+    "larger amount of an earlier size, or a copy with one more digit": build_pair(
+        [*delete_erased(FRACTIONS)[:7], (ERASED, "100100.10"), *FRACTIONS[8:]],
+        [*delete_erased(FRACTIONS)[:7], (ERASED, "100100.10"), *FRACTIONS[8:]],
+        ["4100100.10"],
+    ),
     "larger ignored amounts, or renumbered copies": build_pair(
         FRACTIONS, FRACTIONS, LARGER_FRACTIONS, BORROWERS
     ),

@@ -2,7 +2,7 @@
 
 import re
 from collections import Counter
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Collection, Sequence
 from pathlib import Path
 from typing import NamedTuple
 
@@ -89,11 +89,17 @@ def account_exclusions(
     carried: CarriedExclusions | None,
     evidence: Sequence[KeyEvidence],
     warn: Callable[[str], None],
+    unchanged_indices: Collection[int] = (),
 ) -> Account:
-    """evidence has that of each split, with the final plans. Raises InputError for changed keys."""
+    """evidence has that of each split, with the final plans. Raises InputError for changed keys.
+
+    unchanged_indices are those of the sources that the parent has too.
+    """
     check_options(key_plan)
     pairs = zip(key_plan.columns, key_plan.summaries, strict=True)
     accounts = [_ColumnAccount(*pair, plan, options, evidence, warn) for pair in pairs]
+    for item in accounts:
+        item.accept_companions(unchanged_indices)
     columns = {item.column.name: item.check_keys() for item in accounts}
     lift_count = (carried and carried.exclusions.lift_count) or 0
     exclusions = StoredExclusions(
@@ -216,6 +222,13 @@ class _ColumnAccount:
             )
             for (name, is_carried), items in counts.items()
         ]
+
+    def accept_companions(self, file_indices: Collection[int]) -> None:
+        """A bundle of reader 5 lists no companions, but its own files have no changed key."""
+        stored = self.column.stored
+        if stored.profile and not (stored.has_unmatched_keys or has_few_affixes(stored.profile)):
+            for index in file_indices:
+                self._files[index] = replace(self._files[index], containing_keys=())
 
     def check_keys(self) -> StoredKeyColumn:
         """Refuse changed keys, and return what the dataset stores about the column."""
