@@ -86,7 +86,7 @@ With `--recompute-fraction 0`, 1,910 flips in a worker's arrays and at any addre
 ## Small values
 
 The target `small` flips one of the four low bits of a small array's element or a Python number, or a flag. Each kind is equally likely, so it is far denser than real flips, and earlier ones accumulate.
-"Before" is the code before the [gradient checksum](gradient-checksum.md) and the [coordinator's fixes](bugs/KB29-damaged-coordinator-stalls.md). T is 1 s, except in the first and the fifth row.
+"Before" is the code before the [gradient checksum](gradient-checksum.md) and the [coordinator's fixes](bugs/KB29-damaged-coordinator-stalls.md). T is 1 s, except in the first and the last row.
 
 | Process, code | Target, seeds | Trials | Harmless | Repaired | Without the machine | Ended early | Stalled | Wrong hash |
 |---|---|---|---|---|---|---|---|---|
@@ -94,7 +94,11 @@ The target `small` flips one of the four low bits of a small array's element or 
 | Worker, after | `small`, 61 | 500 | 386 | 105 | 8 | 0 | 1 | 0 |
 | Coordinator, before | `small`, 81 | 500 | 466 | 21 | 1 | 6 | 6 | 0 |
 | Coordinator, after all but the third fix | `small`, 81 | 500 | 454 | 35 | 1 | 7 | 3 | 0 |
+| Coordinator, with [causes for a stop](bugs/KB29-flipped-flags-and-names.md) | `small`, 81 | 500 | 473 | 25 | 1 | 0 | 1 | 0 |
+| Coordinator, with that page's two further checks | `small`, 82 | 500 | 468 | 27 | 0 | 1 | 4 | 0 |
+| The same | `private`, 20 bits, 73 | 200 | 148 | 52 | 0 | 0 | 0 | 0 |
 | Coordinator, before | `private`, 20 bits, 71 and 72 | 1,400 | 1,074 | 323 | 0 | 0 | 3 | 0 |
 
 In the second row's stall, the injector had not answered, while the job trained on. Two of the fourth row's led to the third fix; in the other, flipped flags had stopped the job and kept the coordinator from exiting.
 In the third row, the harness still reported four early stops as wrong hashes, because it compared with the last step's; it now compares with the saved step's.
+Seed 82's early end probably took two flips, since the second copy of the SIGTERM flag was flipped twice in that series. A stop now needs both copies; no series followed.

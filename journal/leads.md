@@ -46,3 +46,7 @@ load than cores, so their durations are upper bounds. A link names the bug's own
 | A follower's traceback at its shutdown | Reproduced only by calling the closed client, and [fixed](bugs/new-forwarder-closed-at-shutdown.md) |
 | A stale voter keeps a run that the others have deleted | Reproduced, and [open](bugs/new-stale-voter-revives-deleted-run.md) |
 | SIGTERM during the start, in a shutdown of all machines, gives exit code 5 | Reproduced, and [open](bugs/new-shutdown-without-notices.md) |
+| A stale `awaits_publication`; reads of blobs count as the coordinator's disk progress | Both reproduced in the driver, and [fixed](bugs/new-watchdogs-read-foreign-signals.md) |
+| Two timeouts of `test_the_job_reaches_its_bundle` at a load of 100 | Not reproduced: its five cases took 51 to 87 s at a load near 75. Its 150 s cover all 1,500 steps, so they depend on the load. The test is unchanged. |
+| A dataset is unmounted from a mount point that is not empty | By reading, two machines that must open it then still fail the job, as with a wrong path. Workers that have it open [train on](bugs/new-dataset-mount-outage-fails-training.md). |
+| A fork server of `train` is paused | By reading, a restart of its worker blocks the launcher for 30 s, which then replaces the server. |

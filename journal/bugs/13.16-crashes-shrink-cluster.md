@@ -16,4 +16,7 @@ Each generation that ended before its first step doubled the wait for the next, 
 The wait now counts from the generation's start (the last test of `test_early_probation.py`). One run then gave 12 steps, but missed no interval, so it did not exercise that wait.
 The script also measures a step only once, so a rising load leaves no room for a change and a step.
 
+**Repeated** six times after that change, at a load of 45 to 140: 6, 15, 13, 4, 10 and 3 steps, of which the script needs 6. The last run's log was kept. Each generation started 0.3 to 1.2 s after its loss, with five or six machines, so the wait no longer grows.
+Its steps had taken 6.1 to 10.2 s before any crash, against an interval of 10.5 s. The script has not run on an idle host.
+
 **Cost.** A joiner that waits for a long first step runs its probation twice.
