@@ -20,9 +20,10 @@ deltalake 1.8 does not merge in the recorded order. It wrote files of 40 to 6,00
 | The same for 4 files of 200,000 random rows | **Failed**: above 524,288 records a range is as long as a batch, so no batch has its own hash. Exit code 2 |
 
 We first claimed that the hashes cannot give an order. The independent test of this fix refuted that with the last search but one. It also found that files which were appended before the compaction ended the search; their counts of rows now come from the Delta log.
+And it found that a file which a `delete` split at the target size gave exit code 2. Such a source now gets an item in the pairing for each part (`split_files.py`).
 
 **What stays open** is a lost order of pieces that are shorter than two ranges, which is 1/64 to 1/32 of the records, and whose bounds overlap or are unknown. A range can then only be tested with all its pieces at once.
-For two or three pieces a search would still be feasible, and was not built; it would move the limit by a small factor. The brief's table has 2,048 batches in a range. Also open: appended rows in a merged file of Iceberg, or whose commit has expired.
+For two or three pieces a search would still be feasible, and was not built; it would move the limit by a small factor. The brief's table has 2,048 batches in a range. Also open, and not tried: a commit that both splits and merges; a split by an overwrite and a later append, which looks like too few rows and gives exit code 4; appended rows in a merged file of Iceberg, or whose commit has expired.
 For reordered rows **no fix exists**. The order determines the dataset hash and the weights.
 `test_a_vacuumed_table_does_not_record_the_earlier_order_of_its_rows` builds two tables with one pair of rows swapped. After an overwrite and a vacuum, their data files have equal bytes and their logs equal sizes and statistics, and their datasets have different hashes.
 So the order could only come from the bundle. That has, by design, nothing for a single record: at most 128 SHA-256 digests for a column, each of at least 512 records, which can test an order of those rows and cannot give one.

@@ -1,6 +1,7 @@
 """`rebuild --snapshot` after a writer has merged the recorded files, and they were vacuumed."""
 
 import json
+from contextlib import nullcontext
 
 import numpy as np
 import pyarrow as pa
@@ -97,6 +98,24 @@ def test_an_appended_file_may_be_merged_too(tmp_path):
     DeltaTable(root).optimize.compact()
     result = rebuild_dataset(bundle, root, tmp_path / "rebuilt", snapshot=vacuum_table(root))
     assert result.warnings[-1].startswith("47 further rows")
+
+
+@pytest.mark.parametrize("change", ["none", "erasure", "edit"])
+def test_a_file_may_be_split(tmp_path, change):
+    table = create_iceberg_table(root := tmp_path / "loans", build_rows(0).schema)
+    table.append(rows := pa.concat_tables(map(build_rows, range(3))))
+    bundle = build_bundle(tmp_path, root, keys=["id"], **ERASURE)
+    rows = rows if change == "none" else remove_erased_rows(rows)
+    if change == "edit":
+        rows = rows.set_column(2, "note", [[*rows["note"].to_pylist()[:-1], "edited"]])
+    size = str(rows.nbytes * 2 // 5)  # pyiceberg would move a short last batch to the first file
+    table.transaction().set_properties({"write.target-file-size-bytes": size}).commit_transaction()
+    table.overwrite(rows.combine_chunks())
+    assert len([*table.scan().plan_files()]) > 2
+    snapshot = table.current_snapshot().snapshot_id
+    with pytest.raises(InputError) if change == "edit" else nullcontext():
+        result = rebuild_dataset(bundle, root, tmp_path / "rebuilt", snapshot=snapshot)
+        assert len(result.unmatched_sources) == 1
 
 
 def build_random_rows(seed, row_count):

@@ -28,6 +28,7 @@ from exactring.ingest.rebuild.pairing import (
     SourceMatcher,
     guess_pairing,
 )
+from exactring.ingest.rebuild.split_files import list_split_pairings
 from exactring.ingest.rebuild.verifier import RebuildVerifier, list_attempts
 from exactring.ingest.sources.listing import Inputs, Source, parse_snapshot_id
 from exactring.ingest.sources.worker_paths import locate_sources
@@ -109,7 +110,10 @@ def rebuild_dataset(
         from exactring.ingest.rebuild.merged_files import list_merged_pairings  # it needs pyroaring
 
         history = read_table_history(merged_files[0].source, lineage.snapshots)
-        guesses = list_merged_pairings(claims, unmerged, merged_files, history)
+        guesses = itertools.chain(
+            list_merged_pairings(claims, unmerged, merged_files, history),
+            ((x, 0) for x in list_split_pairings(excluded, unmerged, merged_files)),
+        )
         untried = (item for item in guesses if item[0] not in tried)
         for guess, unread_count in itertools.islice(untried, MAX_PAIRING_COUNT):
             result = _try_pairing(claims, guess, files, output_directory, worker_count, scheduler)
@@ -188,7 +192,7 @@ def _try_pairing(
                 f"of those would not show; {output_directory} has the bundle's dataset hash and "
                 "can be replayed, but the audit needs the recorded snapshot"
             )
-        names = [item.record.name for item in pairing if not item.is_identical]
+        names = [*dict.fromkeys(item.record.name for item in pairing if not item.is_identical)]
         return RebuildResult(result.dataset_hash, result.manifest, names, verifier.list_warnings())
     return max(failures, key=lambda failure: failure.has_dataset_hash)
 

@@ -29,7 +29,7 @@ class PairedSource(NamedTuple):
     record: SourceRecord
     source: Source | None  # None if the file was deleted
     is_identical: bool  # whether source has the recorded SHA-256 and deleted_count
-    is_merged: bool = False  # whether source has only some rows of its file
+    is_merged: bool = False  # whether source has only some rows of its file, or of the recorded one
 
 
 class MergedFile(NamedTuple):

@@ -206,8 +206,9 @@ class RebuildVerifier:
         layouts, stop_index = dict(zip(indices, self.locator.layouts, strict=True)), 0
         for index, (record, _, is_identical, _) in enumerate(self._pairing):
             records, row = _get_records(record), found.get(index)
-            excluded_count = len(records) - (record.included_count or 0)
-            recorded_count = self._count_recorded_exclusions(index)
+            original = claims.lineage.sources[source_index := self._find_source_index(index)]
+            excluded_count = len(_get_records(original)) - (original.included_count or 0)
+            recorded_count = self._count_recorded_exclusions(source_index)
             first_index = row.record_index if row and is_identical else None
             # A file with its hash has a row for each record, and each record has a file.
             if is_identical and not layouts[index].has_excluded_rows:
@@ -236,8 +237,17 @@ class RebuildVerifier:
             elif not is_counted:
                 self._unproved_records[index] = records.start
 
+    def _find_source_index(self, index: int) -> int:
+        """Return the lineage's index for that of the pairing, in which a split file has several."""
+        sources, record = self.claims.lineage.sources, self._pairing[index].record
+        if len(sources) == len(self._pairing):
+            return index
+        start = _get_records(record).start
+        indices = (i for i, x in enumerate(sources) if x == record or start in _get_records(x))
+        return next(indices)
+
     def _count_recorded_exclusions(self, source_index: int) -> int:
-        records = _get_records(self._pairing[source_index].record)
+        records = _get_records(self.claims.lineage.sources[source_index])
         names = self.claims.exclusions.list_columns()
         counts = (x for x in self.claims.lineage.exclusion_counts if x.column in names)
         rows = np.clip(self.locator.recorded_rows, records.start, records.stop)
