@@ -93,6 +93,16 @@ def test_shutdown_of_a_stopped_job_in_two_groups_removes_no_voter(machine_count)
     assert list_voters(world) == voters
 
 
+def test_stopped_job_keeps_three_voters_if_one_machine_replaces_two():
+    world = create_stopped_world(3)
+    voters = list_voters(world)
+    world.add_machine()
+    run_for(world, 2)
+    terminate_machines(world, voters[:2], notice_s=60)
+    assert len(list_voters(world)) >= 3
+    assert list_exit_codes(world, voters[:2]) == [6, 6]
+
+
 def test_votes_move_if_the_job_stops_just_after_the_notice():
     world = create_world(6, step_count=2000, timeout_s=5)
     run_until_step(world, 25)

@@ -219,7 +219,7 @@ class Handover:
         memberships = record.members, publisher.list_pending_members(), *record.zone_members
         is_named = any(member.name in names for member in itertools.chain(*memberships))
         is_named |= publisher.may_finish_adoption()  # full disks store it only during a leave
-        is_replacement = len(staying) + len(names) > record.machine_count
+        is_replacement = len(staying) >= record.machine_count
         keeps_voters = {machine.id for machine in staying}.issuperset(record.members)
         # An adopted run has the same voters, and would need both of two unless it is finished.
         is_final = record.step >= self._context.last_step and all(
