@@ -32,10 +32,10 @@ Besides, the two published saves stay until the next is published, and nothing i
 
 | Case | Why |
 |---|---|
-| Less than 3 + 1/R | No fix. Three saves are on the disk at each publication, and one of them needs its copies |
+| Less than 3 + 1/R | No fix on the disks. Three saves are on the disk at each publication, and one of them needs its copies |
 | From there to 3 + 2/R | The attempt below failed |
 | From there to 3.25 + 2/R | The reserve, below |
-| Saves are forced faster than they are copied, with less than 5 + 2/R | No fix, as shown below |
+| Saves are forced faster than they are copied, with less than 5 + 2/R | No fix on the disks, as shown below |
 | One copy of the state takes C > 30 s | No fix while the steps go on. Just before a copy is complete, the previous one is 2C old, and copies in parallel share the same links. Stopping the steps would cost more time than the recomputation that it bounds, and a recomputation loses no data |
 
 The first and fourth case are expected failures in `tests/simulation/test_known_copy_issues.py`.
@@ -67,3 +67,10 @@ For 300 million parameters on 64 machines, the quarter is about 28 MB.
 Let the saves be forced I apart, by `--save-interval` or by archives, and let the copies of one take C > 3I. Take the moment before some spare save S is complete. Its predecessor is still needed. Three saves have been begun since S, so the two published ones and the next are all later than S.
 That makes five saves and two sets of copies. With less room, one of four things must go: the predecessor, which leaves a gap; S, and then no spare save is ever complete; one of the two published saves, which the manual says each machine keeps; or a forced save, which it promises too.
 The last two protect saved steps, and the first only bounds a recomputation, so the first goes. Erasure codes would need less room, but they are another storage format.
+
+### Left to try: spare copies in memory
+
+All of the above counts only disks, as the independent check of these proofs pointed out. The extra copies could be in the non-holders' memory, beside rolling saves on the holders' disks.
+That would need 3 saves of disk and 2/R of free memory, and would hold if the survivors' processes keep running. Forced saves would need the two retained saves in memory too.
+So the table proves only that there is no fix where memory is as scarce as the disk. For other machines this fix is untried: it is a second kind of chunk store, with its own listing, budget and transfers, and a restart of a worker would open a gap.
+What it would save is a recomputation. No step or hash is lost without it.

@@ -45,7 +45,7 @@ So no adoption that forgets C is safe.
 | The same, if C's entry is preferred | The adoption waits for the released A and B, or for `retire --accept-unknown-saves`. C has the same bytes if that record was never published, which one crash of a leader causes |
 
 The first could be exempted by the store's record. The other two need the entry to speak for each released voter, with its promise and last record, under a second order beside the listing record's.
-That is a transfer of single votes, as in d4ffc713, which was [removed](../cluster-record.md#problem) after it had left votes on released disks and revived deleted runs. I undid the attempt. It is no proof that a correct transfer is impossible.
+That is a transfer of single votes, as in d4ffc713, which was [removed](../cluster-record.md#problem) after it had left votes on released disks and revived deleted runs. I undid the attempt. It is no proof that a correct transfer is impossible, so that fix is left to try.
 
 The disks are kept, the status names C, and `retire` ends the wait. The run's return with an empty store needs that `retire` in any design.
 
@@ -65,3 +65,6 @@ At first they also stayed for a finished one that was unexported. Its leader now
 | The cluster is shut down in turn. Later A and B start, with the store | An idle job keeps three voters, and two of them resume it ([1.18](1.18-status-poll-removes-voters.md)). A and B are then a read quorum |
 
 Those two quorums share no machine, so a protocol that grants both lets two leaders publish without hearing of each other. The manual decides for the second, and exit code 6 says that the disk still has a vote.
+
+A completed ring replay counts as a finished run only if its bundle is of a finished job; on real processes, the leave then exited with 0. After the replay of an unfinished run's bundle it exits with 6.
+The proof does not cover that, since a replay cannot go on, but no record says where it ends. Storing that step is left to try.
