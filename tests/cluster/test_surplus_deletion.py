@@ -41,6 +41,23 @@ def test_surplus_copy_stays_if_another_one_is_damaged(create_directories):
         assert [deleter.has_chunk(1, index) for index in range(3)] == expected
 
 
+def test_surplus_copy_stays_until_the_other_ones_are_durable(create_directories, monkeypatch):
+    """A writer may have failed, or died, between its rename and its directory's fsync."""
+    deleter, *others = directories = create_directories([None] * 3)
+    for directory in directories:
+        directory.write_chunk(1, 0)
+
+    def fail_sync(_path):
+        raise OSError(errno.EIO, "injected")
+
+    with monkeypatch.context() as patch:
+        patch.setattr("exactring.storage.checkpoints.store.sync_directory", fail_sync)
+        delete_copies(deleter, others)
+    assert deleter.has_chunk(1, 0)
+    delete_copies(deleter, others)
+    assert not deleter.has_chunk(1, 0)
+
+
 def test_late_request_deletes_no_copy_that_a_handover_has_confirmed(create_directories):
     directories = create_directories([None] * 4)
     leavers, deleters = directories[:2], directories[2:]

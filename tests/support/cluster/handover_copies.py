@@ -37,7 +37,8 @@ class DataDirectory:
 
     def _serve_request(self, connection):
         if isinstance(request := receive_request(connection), DiskRequest):
-            send_chunks(connection, self.store.read_chunks(request.step, request.chunks))
+            states = self.store.read_chunks(request.step, request.chunks, request.is_durable)
+            send_chunks(connection, states)
         elif isinstance(request, PeerNotice):
             self.peer_registry.serve_notice(connection, request)
         else:

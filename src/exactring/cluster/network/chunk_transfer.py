@@ -36,6 +36,7 @@ class DiskRequest(msgspec.Struct, frozen=True, tag=True):
 
     step: Natural
     chunks: list[tuple[Natural, bytes]]  # chunk index, state hash
+    is_durable: bool = False  # as in CheckpointStore.read_chunks
 
 
 class PlanRequest(msgspec.Struct, frozen=True, tag=True):
@@ -156,7 +157,8 @@ def fetch_disk_chunks(
     step: int,
     chunks: Iterable[tuple[int, bytes]],
     timeout_s: float,
+    is_durable: bool = False,
 ) -> Iterator[bytes | None]:
     """Yield the verified state, or None, for each (chunk index, state hash). Raises OSError."""
     with closing(open_request_connection(*address, tls, timeout_s)) as connection:
-        yield from request_chunks(connection, DiskRequest(step, list(chunks)))
+        yield from request_chunks(connection, DiskRequest(step, list(chunks), is_durable))

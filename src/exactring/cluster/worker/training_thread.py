@@ -222,7 +222,8 @@ class TrainingThread:
             serve_deltas(connection, request, self._retained_state, resources.failure_timeout_s)
         else:
             while isinstance(request, DiskRequest):  # until the peer closes the connection
-                states = resources.history.checkpoints.read_chunks(request.step, request.chunks)
+                store = resources.history.checkpoints
+                states = store.read_chunks(request.step, request.chunks, request.is_durable)
                 send_chunks(connection, resources.watchdog.watch_items(states))
                 request = receive_request(connection)
         return None

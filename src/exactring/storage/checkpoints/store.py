@@ -54,10 +54,18 @@ class CheckpointStore:
         write_chunk_file(directory / f"{name}.chunks", chunks)
 
     def read_chunks(
-        self, step: int, expected: Iterable[tuple[int, bytes]]
+        self, step: int, expected: Iterable[tuple[int, bytes]], is_durable: bool = False
     ) -> Iterator[bytes | None]:
-        """Yield the verified state for each expected (chunk index, state hash), or None."""
+        """Yield the verified state for each expected (chunk index, state hash), or None.
+
+        With is_durable, a state comes only from a file that would outlast a power loss.
+        """
         locations = self.locate_chunks(step)
+        if is_durable:
+            try:
+                sync_directory(self._get_step_directory(step))
+            except OSError:
+                locations = {}
         for key in expected:
             yield next(filter(None, map(self._read_copy, locations.get(key, ()))), None)
 

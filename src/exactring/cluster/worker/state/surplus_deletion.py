@@ -56,6 +56,6 @@ def _has_other_copies(
             keys[address].append((item.chunk_index, item.state_hash))
     tls, timeout_s = resources.tls, resources.failure_timeout_s
     return all(
-        None not in fetch_disk_chunks(address, tls, step, keys[address], timeout_s)
+        None not in fetch_disk_chunks(address, tls, step, keys[address], timeout_s, is_durable=True)
         for address in keys
     )
