@@ -283,7 +283,7 @@ def test_expiry_of_snapshots_hides_no_removal_of_the_last_load(root, change, kee
         read_rows(root)
 
 
-@pytest.mark.parametrize("cause", ["short metadata-log", "format 1", "no snapshot-log"])
+@pytest.mark.parametrize("cause", ["short metadata-log", "format 1", "upgrade", "no snapshot-log"])
 def test_mirror_has_no_lag_that_its_metadata_does_not_bound(root, cause):
     """The Iceberg table was emptied, and reloaded with the files of an earlier Delta version."""
     write_deltalake(root, build_loans(0, 10))
@@ -293,8 +293,11 @@ def test_mirror_has_no_lag_that_its_metadata_does_not_bound(root, cause):
     properties = {
         "short metadata-log": {"write.metadata.previous-versions-max": "1"},
         "format 1": {"format-version": "1"},
+        "upgrade": {"format-version": "1"},
     }
     (table := mirror_as_iceberg(root, **properties.get(cause, {}))).delete()
+    if cause == "upgrade":  # the reload gets the sequence number 1
+        table.transaction().upgrade_table_version(2).commit_transaction()
     wait_for_next_timestamp()
     table.add_files(uris)
     expired_ids = [item.snapshot_id for item in table.snapshots()[:-1]]

@@ -134,9 +134,9 @@ def _date_last_change(metadata: dict[str, Any]) -> tuple[int, int]:
     adds_files = summary.get("operation") == "append" and int(summary.get("added-data-files", 0))
     if not adds_files:
         return changed_ms, changed_ms
-    if current.get("parent-snapshot-id") is None and current.get("sequence-number") == 1:
+    times_ms = [item["timestamp-ms"] for item in metadata.get("metadata-log") or ()]
+    if not times_ms and current.get("sequence-number") == 1:  # the table was created with it
         return changed_ms, 0
-    times_ms = (item["timestamp-ms"] for item in metadata.get("metadata-log") or ())
     return changed_ms, max((item for item in times_ms if item < changed_ms), default=changed_ms)
 
 
