@@ -14,7 +14,11 @@ A secret in memory alone was no option: the manual promises that a repetition re
 ## What remains
 
 A command that ends during its last uploads, after every check has passed, leaves `parts.json` and the vocabularies. The manifest goes last, so that no reader accepts an incomplete dataset.
-Take a command that is killed just before that upload, and one that is not. The second dataset must be readable, and the two prefixes differ only in the manifest. So a secret would have to be in the manifest.
-But the manifest's bytes give the dataset hash, and depend only on the rows and options. Its metadata could hold one, but a copy to a directory drops that, and some stores keep none.
+Take a command that is killed just before that upload, and one that is not. The second dataset must be readable, and the two prefixes differ only in the manifest. So only the manifest can unlock the rest.
+A random secret cannot be in it, because its bytes give the dataset hash. Its metadata could hold one, but a copy to a directory drops that, and some stores keep none.
+
+**Left to try.** The independent check of this argument found a way: nobody without the rows can compute the manifest, so a key derived from its bytes could encrypt all the other files. That would close the case, and change no hash.
+It is a new dataset format, and I did not build it. The vocabularies, key indices, exclusions, lineage and a small dataset's keys would all differ between a store and a directory. Each reader, checksum, task upload and copy into a bundle would have to decrypt them, and so would other programs.
+What stays readable today is accepted input, in the prefix and in the form in which the command was asked to store it.
 
 `test_command_that_loses_the_store_at_its_manifest_leaves_no_readable_key` is the expected failure.
