@@ -118,6 +118,31 @@ def test_a_file_may_be_split(tmp_path, change):
         assert len(result.unmatched_sources) == 1
 
 
+@pytest.mark.xfail(strict=True, raises=InputError, reason="a part may only be a whole file")
+def test_one_commit_may_split_and_merge_files(tmp_path):
+    table = create_iceberg_table(root := tmp_path / "loans", build_rows(0).schema)
+    for number in range(2):
+        table.append(build_rows(number))
+    bundle = build_bundle(tmp_path, root, **ERASURE)
+    sources = read_dataset_lineage(tmp_path / "dataset").sources
+    rows = pa.concat_tables(pq.read_table(item.name) for item in sources).combine_chunks()
+    size = str(rows.nbytes * 3 // 4)
+    table.transaction().set_properties({"write.target-file-size-bytes": size}).commit_transaction()
+    table.overwrite(rows)
+    rebuild_dataset(
+        bundle, root, tmp_path / "rebuilt", snapshot=table.current_snapshot().snapshot_id
+    )
+
+
+@pytest.mark.xfail(strict=True, raises=MismatchError, reason="the log shows a file that lost rows")
+def test_a_second_commit_may_append_the_rest_of_a_rewritten_file(tmp_path):
+    write_deltalake(root := tmp_path / "loans", rows := build_rows(0))
+    bundle = build_bundle(tmp_path, root, excluded_rows=[(0, 1)])
+    write_deltalake(root, rows[1:30], mode="overwrite")
+    write_deltalake(root, rows[30:], mode="append")
+    rebuild_dataset(bundle, root, tmp_path / "rebuilt", snapshot=2)
+
+
 def build_random_rows(seed, row_count):
     """Each part has nearly the same bounds."""
     generator = np.random.default_rng(seed)
