@@ -58,7 +58,11 @@ async def wait_until(condition):
 @asynccontextmanager
 async def run_candidate(storage, directory, job=JOB):
     settings = CoordinatorSettings(
-        run=RunSettings(job=job), run_directory=directory, host="", port=0, store_url="memory"
+        run=RunSettings(job=job),
+        run_directory=directory,
+        host="",
+        port=0,
+        store_url="etcd://127.0.0.1:1/unused",
     )
     with closing(EventLog(directory)) as event_log:
         guard, probe = JobGuard(settings, storage, None), LeaderProbe(storage.store, None)
