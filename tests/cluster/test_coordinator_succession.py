@@ -33,7 +33,11 @@ from tests.support.waiting import wait_until
 
 def build_settings(directory):
     return CoordinatorSettings(
-        run=RunSettings(job=JOB), run_directory=directory, host="", port=0, store_url="memory"
+        run=RunSettings(job=JOB),
+        run_directory=directory,
+        host="",
+        port=0,
+        store_url="etcd://127.0.0.1:1/unused",
     )
 
 

@@ -22,7 +22,11 @@ from tests.support.ports import find_free_ports
 
 def start_follower(stack, store, directory):
     settings = CoordinatorSettings(
-        run=RunSettings(job=JOB), run_directory=directory, host="", port=0, store_url="memory"
+        run=RunSettings(job=JOB),
+        run_directory=directory,
+        host="",
+        port=0,
+        store_url="etcd://127.0.0.1:1/unused",
     )
     storage = CoordinatorStorage(store, stack.enter_context(closing(DirectoryLock(directory))))
     event_log, forwarder = stack.enter_context(closing(EventLog(directory))), Forwarder(settings)
