@@ -5,7 +5,7 @@
 **Cause.** [The end of a repeated replay](repeated-ring-replay-never-exits.md) took the store's last step for its own, in any directory.
 
 **Fix.** The directory must have led that replay, followed its leader, or have its result. Any other exits with 2, and names the cause. Asking whether other machines are connected would not do, since they may connect later.
-The independent test of this fix found two more paths: following a finished leader that still runs, and adopting the last step from its running machines. So a coordinator now also checks at its first read of the store, before it follows or leads.
+The independent test of this fix found two more paths: following a finished leader that still runs, and adopting the last step from its running machines. So a coordinator now also checks at its first read of the store, before it follows or leads. The next test passed that check with a lower `--until-step`, so any later step counts too.
 With another store, those machines still continue the replay that they have computed; the manual says so.
 A directory that took part also ends with a mismatch that another leader has stored; a killed leader used to wait for its exited machines then.
 

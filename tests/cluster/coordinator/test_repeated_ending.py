@@ -348,8 +348,8 @@ def test_a_new_directory_cannot_join_a_finished_replay(original, tmp_path, is_le
             leader.wait(COMMAND_TIMEOUT_S)
         address = "127.0.0.1:0" if is_leader_running else url.removeprefix("http://")
         options += "--run-dir", tmp_path / "new", "--listen", address, "--exit-when-done"
-        for _ in range(2):
-            result = run_command("coordinator", original.bundle, *options, exit_code=2)
+        for limit in ("--until-step", STEP_COUNT - 1), (), ():
+            result = run_command("coordinator", original.bundle, *options, *limit, exit_code=2)
             assert "took no part" in result.stderr
 
 

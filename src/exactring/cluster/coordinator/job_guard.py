@@ -128,7 +128,7 @@ class JobGuard:
         if not self._is_admitted:
             with suppress(StoreError, OSError):
                 record, problem = await self._storage.read_stored_record(), None
-                if record and record.step == self._settings.run.options.until_step:
+                if record and record.step >= (self._settings.run.options.until_step or 0):
                     problem = await find_participation_problem(
                         self._settings, self._storage, record
                     )
