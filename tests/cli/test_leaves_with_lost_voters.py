@@ -70,3 +70,21 @@ def test_finished_job_shrinks_to_two_machines_beside_an_unexported_finished_run(
         status = wait_for_status(weeks.url, lambda status: status.state == "finished")
         result = run_json_command("export", weeks.url, "--output", tmp_path / "bundle")
     assert (status.run_id, status.saved_step, result["checkpoint_steps"][-1]) == (run_id, 12, 12)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no record has a replay's last step")
+def test_finished_job_shrinks_to_two_machines_after_the_replay_of_a_stopped_run(tmp_path, weeks):
+    job, run, bundle = (
+        write_job_file(tmp_path / "1.toml", 12),
+        tmp_path / "run",
+        tmp_path / "bundle",
+    )
+    run_json_command("train", job, "--run-dir", run, "--threads", 1, "--until-step", 6)
+    run_json_command("export", run, "--output", bundle)
+    machines = weeks.start_machines(names="abc")
+    weeks.run_week(bundle, "replay", "--min-workers", 3)
+    second = write_job_file(tmp_path / "2.toml", steps=12, seed=2)
+    with weeks.start_week(second, "second", "--min-workers", 3):
+        wait_for_status(weeks.url, lambda status: status.state == "finished")
+        machines[0].terminate()
+        assert machines[0].wait(TIMEOUT_S) == 0
