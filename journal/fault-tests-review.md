@@ -88,3 +88,21 @@ That review disabled 16 fixes in a copy of the source, one rule at a time, and r
 | [Refused claim](bugs/new-refused-claim-skips-voter-record.md), [restored store](bugs/new-restored-store-of-earlier-release.md), [repeated `retire`](bugs/new-repeated-retire.md), [relayed stop](bugs/KB46-stop-and-second-store.md) | One rule of each | Each fails |
 | [Inexact jobs](bugs/KB17-jobs-on-old-datasets-select-other-records.md), [restated week](bugs/new-restated-week-keeps-erased-category.md), [expired rollback](bugs/expired-rollback-passes-as-mirror.md) | The refusal; the comparison with the earlier sample; the limit of an append's lag | Each fails |
 | [Lifted month](bugs/new-lifted-month-ends-most-excluded-days.md) | The whole fix | Fails, by a drift error before its assertion |
+
+## Tests that changed since dce6bdc7
+
+A third model review, of no changes of its own, read every changed or deleted line of `tests` from dce6bdc7 to 6cd4b023. It ran the earlier form of ten files on today's code.
+
+| Test | Verdict |
+|---|---|
+| `prepare_weeks` in `test_deleted_borrowers.py` | Its parent became a bundle, so four tests lost the dataset. Only one case of the earlier form fails, because it now erases the key. **Restored:** the others run with both parents. |
+| `test_flipped_constant_of_the_launcher_publishes_no_wrong_hash` | A flip after the start no longer reached every process that forks workers. **Restored** with a case for a fork server. The earlier `at-import` flips in all interpreters, and is still an expected failure, as `in-the-installed-file`. |
+| `test_killed_command_leaves_no_part` | A deleted expected failure. **Weaker, with the product:** its successor requires that no key is readable. The parts stay, and those of records are [not encrypted](bugs/kb37-killed-prepare-leaves-parts.md). |
+| Two cases of `test_ordinary_week_is_accepted`, three of `test_series_is_refused_if_it_may_be_the_masked_erasures` | **Weaker in acceptance, by design:** a series beside earlier keys needs [one restatement](bugs/masked-erasures-pass-as-a-series.md), which a new test checks. The input that the second review found accepted is refused again. |
+| `test_finished_job_keeps_three_voters_for_an_adopted_run[True-False-6]` | The old expectation was [the bug](bugs/KB47-leaves-exit-with-6.md). A test on real processes resumes and exports that run with each pair of the three machines. |
+| `test_step_does_not_move_back_after_a_term_without_the_witness[None-former-backup]` | **Weaker in liveness, by design:** that leader now withholds. New tests require that it finishes, and that `retire` ends the wait. |
+| `test_a_ring_replay_is_repeated_after_its_machines_have_exited`, `test_a_repeated_ring_replay_reports_no_results_of_other_validation_rows` | Stricter: a directory that took no part is refused, and other rows give exit code 5 instead of a wait. |
+| `test_each_forged_field_fails_the_audit_or_is_listed` | It allows more fields, but its earlier decimal marks failed to decode, and so tested nothing. The earlier form passes with the earlier manual. |
+| `test_a_flipped_flag_does_not_stop_the_job`, `test_run_counts_as_exported_after_a_kill_right_after_its_bundle`, `test_silent_coordinator_does_not_delay_a_worker_past_a_new_leaders_wait` | Former expected failures, with more cases. The earlier forms of the first two pass. The third moved to a virtual clock, with the same limit. |
+| The counts of processes in `test_python_api.py` and `test_train_command.py` | As strict: they include the fork servers, and none may outlive the command. |
+| Other changes | Added cases, stricter assertions, and mocks that follow the code. |

@@ -65,6 +65,7 @@ def train_with_patch(tmp_path, monkeypatch, arguments, code):
     ("fork_count", "is_server", "worker_count"),
     [
         pytest.param(2, False, 1, id="after-start"),
+        pytest.param(1, True, 1, id="after-start-of-a-fork-server"),
         pytest.param(0, False, 1, id="at-import"),
         pytest.param(0, True, 3, id="at-import-of-a-fork-server"),
         pytest.param(0, None, 1, id="in-the-installed-file", marks=IS_IN_THE_FILE),

@@ -33,13 +33,13 @@ def count_erased_keys(first, second):
     return before.cardinality - after.cardinality
 
 
-def prepare_weeks(preparer, history, borrowers, **fields):
+def prepare_weeks(preparer, history, borrowers, is_bundle=True, **fields):
     """Return the count of erased employers, and the warnings about them."""
     first_options, options = HISTORIES[history]
     first = preparer.prepare_inputs(build_loans(range(3000)), **first_options, **fields)
     second = preparer.prepare_inputs(
         build_loans(borrowers),
-        preprocessing=write_bundle_preprocessing(preparer.output),
+        preprocessing=write_bundle_preprocessing(preparer.output) if is_bundle else preparer.output,
         excluded_filters=[exclude_values("id", "L3", "L7")],
         **options,
         **fields,
@@ -79,24 +79,30 @@ def test_reader_5_repeats_its_snapshot_after_a_released_dataset(preparer):
     assert erase_borrower(preparer, (4, 5), "L{}", SNAPSHOT) == 0
 
 
-def test_restated_snapshot_erases_absent_keys(preparer):
-    erased_count, message = prepare_weeks(preparer, "restated", SNAPSHOT)
+@pytest.mark.parametrize("is_bundle", [False, True])
+def test_restated_snapshot_erases_absent_keys(preparer, is_bundle):
+    erased_count, message = prepare_weeks(preparer, "restated", SNAPSHOT, is_bundle)
     assert erased_count == 1 and "no record has are erased" in message
 
 
-def test_reader_5_repeats_its_restated_snapshot(preparer):
-    assert prepare_weeks(preparer, "restated", SNAPSHOT, dialect=Dialect(reader_version=5))[0] == 0
+@pytest.mark.parametrize("is_bundle", [False, True])
+def test_reader_5_repeats_its_restated_snapshot(preparer, is_bundle):
+    dialect = Dialect(reader_version=5)
+    assert prepare_weeks(preparer, "restated", SNAPSHOT, is_bundle, dialect=dialect)[0] == 0
 
 
 @pytest.mark.parametrize("history", HISTORIES)
-def test_new_records_erase_no_key(preparer, history):
-    assert prepare_weeks(preparer, history, range(3000, 3400)) == (0, "")
-    assert prepare_weeks(preparer, history, range(3000, 6000))[0] == 0
+@pytest.mark.parametrize("is_bundle", [False, True])
+def test_new_records_erase_no_key(preparer, history, is_bundle):
+    assert prepare_weeks(preparer, history, range(3000, 3400), is_bundle) == (0, "")
+    assert prepare_weeks(preparer, history, range(3000, 6000), is_bundle)[0] == 0
 
 
-@pytest.mark.parametrize("history", ["ignored", "released"])
-def test_snapshot_without_a_sample_warns_of_the_keys_that_stay(preparer, history):
-    erased_count, message = prepare_weeks(preparer, history, SNAPSHOT)
+@pytest.mark.parametrize(
+    ("history", "is_bundle"), [("ignored", False), ("ignored", True), ("released", True)]
+)
+def test_snapshot_without_a_sample_warns_of_the_keys_that_stay(preparer, history, is_bundle):
+    erased_count, message = prepare_weeks(preparer, history, SNAPSHOT, is_bundle)
     assert erased_count == 0 and "1 of the 21 keys of column 'employer' have none" in message
 
 
