@@ -2,6 +2,7 @@
 
 import json
 
+import pyarrow as pa
 import pytest
 
 from exactring import api
@@ -11,6 +12,7 @@ from exactring.datasets.stored_exclusions import read_dataset_exclusions
 from exactring.errors import MismatchError
 from tests.support.audit.rebuild import (
     JOB,
+    ROW_COUNT,
     build_bundle,
     build_options,
     build_rows,
@@ -110,3 +112,15 @@ def test_a_lift_selects_the_same_key_in_a_rebuilt_dataset(tmp_path):
     options = build_options(ignore=[], preprocessing=rebuilt, lifted_exclusions=["id=3.000"])
     result = api.prepare(source, tmp_path / "next", label=options)
     assert result.manifest.excluded_ranges == ((0, 1), (2, 3))
+
+
+def test_keys_with_the_digits_of_an_excluded_one_rebuild(tmp_path, format_version):
+    prefixes = ["LN", *(first + second for first in "ABCDEFGH" for second in "KLMNPQRSTU")]
+    keys = [f"{prefix}{1000 + index}" for prefix in prefixes for index in range(280)]
+    rows = pa.concat_tables([build_rows(0)] * (len(keys) // ROW_COUNT))
+    source = write_rows(tmp_path / "loans.csv", rows.set_column(0, "id", [keys]))
+    filters = [exclude_values("id", "LN1007")]
+    bundle = build_bundle(tmp_path, source, keys=["id"], excluded_filters=filters)
+    kinds = {item.kind for item in read_dataset_exclusions(tmp_path / "dataset").items}
+    assert ("companions" in kinds) == (format_version > 3)
+    assert rebuild_dataset(bundle, source, tmp_path / "rebuilt").warnings == []

@@ -234,7 +234,8 @@ def _check_exclusion_kinds(exclusions: StoredExclusions, format_version: int) ->
         "distinct",
         "unrecorded",
     }
-    table_kinds = kinds & {"rows", "sample", "count"}
+    # Only the kinds of formats 2 and 3 are listed, because they cannot become more.
+    table_kinds = kinds - {"text", "number", "date", "folded", "shared", "released"}
     if (kinds - table_kinds) if format_version > 3 else (table_kinds or exclusions.columns):
         raise MismatchError(f"{LINEAGE_NAME} has exclusions that do not fit {format_version=}")
 
