@@ -476,3 +476,10 @@ def test_letter_code_is_no_spelling_of_an_integer_beside_it(preparer, value, cod
     assert prepare_week(preparer, [keys], value, **options) == [0, 2]
     assert "other keys and stay" in str(preparer.result.warnings)
     assert prepare_week(preparer, [keys]) == [0, 2]
+
+
+def test_flag_that_becomes_letters_in_one_file_stays_excluded(preparer):
+    prepare_week(preparer, [[0, 1, 0, 0]])
+    assert prepare_week(preparer, [[0, 1, 0, 0], ["N", "Y", "N"]], "1") == [1, 5]
+    assert "excluded too" in str(preparer.result.warnings)
+    assert prepare_week(preparer, [["N", "N", "Y", "N"]]) == [2]

@@ -130,17 +130,20 @@ def account_exclusions(
 
 
 def _infer_unsampled_snapshots(accounts: Sequence["_ColumnAccount"], plan: ReadPlan) -> None:
-    """An identifier shows a snapshot for an unsampled column if it has about as many keys, or more.
+    """An identifier shows a snapshot for a column without a sample. Reader 5 accepted any column.
 
-    A file of new records also repeats all keys of a label or a state. Reader 5 accepted any column.
+    A file of new records also repeats all keys of a state. So a column of few keys needs about as
+    many as the unsampled one, and no other identifier may disagree.
     """
     is_checked = plan.reads_all_key_cells
     sampled = [item for item in accounts if item.is_snapshot is not None]
     sampled = [item for item in sampled if item.has_record_keys or not is_checked]
-    counts = [item.key_count for item in sampled if item.is_snapshot]
+    repeated = [item for item in sampled if item.is_snapshot]
+    is_shown = any(not (is_checked and item.has_few_keys) for item in repeated)
+    counts = [item.key_count for item in repeated] * (len(repeated) == len(sampled))
     for item in (item for item in accounts if item.is_snapshot is None):
-        item.is_snapshot = any(2 * count > item.key_count or not is_checked for count in counts)
-        item.may_be_snapshot = bool(counts or not sampled)
+        item.is_snapshot = is_shown or any(2 * count > item.key_count for count in counts)
+        item.may_be_snapshot = bool(repeated or not sampled)
 
 
 def write_exclusions(account: Account, directory: Path) -> None:
@@ -187,7 +190,8 @@ class _ColumnAccount:
         self.has_dates = bool(self._total.counts.get("date"))
         self.is_snapshot: bool | None = None  # None without a sample of earlier keys
         self.may_be_snapshot = False  # although is_snapshot is False
-        self.has_record_keys, self.key_count = False, estimate_key_count(self._total.sample)
+        self.has_record_keys = self.has_few_keys = False
+        self.key_count = estimate_key_count(self._total.sample)
         self.has_new_misses, self.missed_digests = False, NO_ROWS
         self._companions = decode_rows(column.companions)
         if column.unlifted:
@@ -282,6 +286,7 @@ class _ColumnAccount:
             self._report_losses()
         self.is_snapshot = comparison.is_full_snapshot() if stored.profile else None
         self.has_record_keys = comparison.has_record_keys()
+        self.has_few_keys = comparison.has_few_keys()
         self.has_new_misses = has_new_misses or self._has_job_misses()
         counts = dict(Counter(total.selected_counts) | Counter(stored.selected_counts))
         counts, new_profile = {x: counts.get(x, 0) for x in total.selected_counts}, stored.profile

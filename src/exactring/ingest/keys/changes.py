@@ -144,6 +144,10 @@ class KeyComparison:
         """Return whether the keys identify records or borrowers, unlike a label or a feature."""
         return self._is_key and self._has_identifiers
 
+    def has_few_keys(self) -> bool:
+        """Return whether the sample has all keys, and each has many rows, like a state."""
+        return self._key_count < min(SAMPLE_SIZE, self._profile.max_row_count / 5)
+
     def has_earlier_keys(self, evidence: ColumnEvidence) -> bool:
         return bool(evidence.found_indices & self._earlier or evidence.carried_rows)
 
@@ -433,9 +437,8 @@ class KeyComparison:
 
     def _are_categories(self, new_key_count: int) -> bool:
         """Return whether new_key_count keys of a new shape may be further categories."""
-        has_few_keys = self._key_count < min(SAMPLE_SIZE, self._profile.max_row_count / 5)
         return not self._has_identifiers or (
-            has_few_keys and not self._is_key and new_key_count < _MIN_SIGNIFICANT_COUNT
+            self.has_few_keys() and not self._is_key and new_key_count < _MIN_SIGNIFICANT_COUNT
         )
 
     def _are_changed(self, evidence: ColumnEvidence, shapes: dict[int, ShapeEvidence]) -> bool:

@@ -204,7 +204,8 @@ def _decide_variants(column: ColumnPlan, total: ColumnEvidence) -> ColumnPlan:
             bool(letters) and letters <= {*"TF"} and not is_single_code
         )
     distinct = DigestTable()
-    if total.variant_keys:
+    # If an earlier column of integers has only flags, Y is its 1 in any file.
+    if total.variant_keys and (column.has_distinct_variants or not total.flags):
         keys, rows = pa.concat_arrays(total.variant_keys), np.concatenate(total.variant_rows)
         is_beside = np.isin(rows, total.list_rows("given"))
         digests = digest_variants(column, keys.filter(is_beside), rows[is_beside])
