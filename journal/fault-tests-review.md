@@ -91,7 +91,7 @@ That review disabled 16 fixes in a copy of the source, one rule at a time, and r
 
 ## Tests that changed since dce6bdc7
 
-A third model review, of no changes of its own, read every changed or deleted line of `tests` from dce6bdc7 to 6cd4b023. It ran the earlier form of ten files on today's code.
+A third model review, of no changes of its own, read every changed or deleted line of `tests` from dce6bdc7 to 6858c693. It ran the earlier form of ten files on today's code.
 
 | Test | Verdict |
 |---|---|
