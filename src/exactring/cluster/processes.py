@@ -46,8 +46,13 @@ class Child:
 class ProcessGroup:
     """Runs children. The calling process has one thread, and leaves its signals to this class."""
 
-    def __init__(self, children: Iterable[Child]) -> None:
-        self.children = list(children)
+    def __init__(
+        self,
+        children: Iterable[Child],
+        record_other_exit: Callable[[int, int], None] = lambda _pid, _exit_code: None,
+    ) -> None:
+        """record_other_exit gets the pid and exit code of a collected process that is no Child."""
+        self.children, self._record_other_exit = list(children), record_other_exit
         self.stop_signals: list[int] = []
         self._running: dict[int, Child] = {}
         self._checked_at_s = 0.0
@@ -92,6 +97,8 @@ class ProcessGroup:
                 child.start_time_s = None
                 child.exit_code = os.waitstatus_to_exitcode(wait_status)
                 exits.append((child, child.exit_code))
+            else:
+                self._record_other_exit(pid, os.waitstatus_to_exitcode(wait_status))
         self._kill_blocking_children()
         return exits
 

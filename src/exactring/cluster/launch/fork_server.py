@@ -59,11 +59,11 @@ class ForkServer:
                 self._is_ready = bool(self._socket.recv(_MAX_MESSAGE_BYTES))
             except BlockingIOError:
                 raise OSError("its fork server is still starting") from None
-            self._failed_start_count = 0 if self._is_ready else self._failed_start_count + 1
-            if self._failed_start_count >= MAX_FAILED_START_COUNT:
-                raise ExactringError("a fork server fails at every start")
             if self._is_ready:
+                self._failed_start_count = 0
                 compare_files_with_disk()
+            else:
+                self._count_failed_start()
         self._socket.settimeout(REPLY_TIMEOUT_S)
         try:
             self._has_open_batch = True
@@ -87,6 +87,11 @@ class ForkServer:
             with suppress(OSError):  # the batch has ended with its server
                 self._socket.send(_END_OF_BATCH)
 
+    def record_exit(self, pid: int, exit_code: int) -> None:
+        """Keep the exit_code of a pid that ProcessGroup has collected, if it is the server's."""
+        if pid == self._process.pid and self._process.returncode is None:
+            self._process.returncode = exit_code
+
     def stop_process(self) -> bytes:
         """Return the unread reply, if any. A worker that replies later exits."""
         reply, is_running = b"", False
@@ -106,6 +111,14 @@ class ForkServer:
 
     def close_socket(self) -> None:
         self._socket.close()
+
+    def _count_failed_start(self) -> None:
+        """As for a worker, a death by signal does not count."""
+        if (exit_code := self._process.poll()) is None:
+            raise OSError("its fork server is still exiting")
+        self._failed_start_count += exit_code >= 0
+        if self._failed_start_count >= MAX_FAILED_START_COUNT:
+            raise ExactringError("a fork server fails at every start")
 
     def _start_process(self) -> None:
         own_end, server_end = socket.socketpair(socket.AF_UNIX, socket.SOCK_SEQPACKET)

@@ -149,7 +149,7 @@ class Launcher:
         compare_files_with_disk()  # last, so that it covers what each interpreter has read
 
     def run(self) -> None:
-        group = ProcessGroup(self._descriptions)
+        group = ProcessGroup(self._descriptions, self._record_server_exit)
         try:
             self._supervise_processes(group)
         finally:
@@ -192,6 +192,10 @@ class Launcher:
         for server in self._servers:
             server.finish_batch()
         return has_started
+
+    def _record_server_exit(self, pid: int, exit_code: int) -> None:
+        for server in self._servers:
+            server.record_exit(pid, exit_code)
 
     def _write_cluster_info(self) -> None:
         processes = [
