@@ -2,11 +2,13 @@
 
 import socket
 from contextlib import ExitStack
+from types import SimpleNamespace
 
 import pytest
 
 from exactring.cluster.network.addresses import find_routed_host
 from exactring.cluster.settings import WorkerSettings
+from exactring.cluster.worker.leader import connection
 from exactring.cluster.worker.resources import Resources
 from tests.support.commands import (
     run_command,
@@ -52,6 +54,20 @@ def test_a_leader_on_another_network_does_not_change_the_advertised_address(tmp_
     )
     resources = Resources(settings, None, None, None, routed_host="127.0.0.2")
     assert resources.advertised_host == "127.0.0.1"
+
+
+@pytest.mark.parametrize("is_local", [True, False])
+def test_the_first_routed_address_is_advertised_while_it_is_local(tmp_path, monkeypatch, is_local):
+    settings = WorkerSettings(
+        coordinator_urls=(), data_directory=tmp_path, machine="a", advertised_host=None
+    )
+    resources = Resources(settings, None, None, None)
+    leader_socket = SimpleNamespace(get_extra_info=lambda _: ("127.0.0.1", 1))
+    monkeypatch.setattr("exactring.cluster.worker.resources.is_local_address", lambda _: is_local)
+    for host in ("127.0.0.2", "127.0.0.3"):
+        monkeypatch.setattr(connection, "find_routed_host", lambda *_, host=host: host)
+        connection._update_routed_host(resources, leader_socket)
+    assert resources.advertised_host == ("127.0.0.2" if is_local else "127.0.0.3")
 
 
 @pytest.mark.slow

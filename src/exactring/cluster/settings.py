@@ -231,7 +231,7 @@ class WorkerSettings:
     computes: bool = True  # False: a holder only
     host: str = "127.0.0.1"
     port: int = 0
-    advertised_host: str | None = "127.0.0.1"  # None: chosen at each connection to a coordinator
+    advertised_host: str | None = "127.0.0.1"  # None: chosen once a coordinator resolves
     follows_route: bool = False  # advertised_host holds only while this machine has that address
     dataset: Path | None = None  # overrides the coordinator's path
     max_cache_bytes: int | None = None  # for dataset shards; None: half of the free disk space

@@ -11,6 +11,7 @@ from functools import partial
 from exactring.cluster import protocol
 from exactring.cluster.machine.events import BackupAwaited, LeaderHeard, ProcessExit
 from exactring.cluster.machine.supervisor_link import SupervisorLink
+from exactring.cluster.network.addresses import find_routed_host
 from exactring.cluster.network.credentials import load_tls_contexts
 from exactring.cluster.processes import (
     BLOCKED_LOOP_TIMEOUT_FACTOR,
@@ -82,6 +83,9 @@ class _WorkerProcess:
         tls = load_tls_contexts(settings.credentials)
         pool = ThreadPool(settings.thread_count)
         self._resources = Resources(settings, history, tls, pool, supervisor=supervisor)
+        if settings.advertised_host is None:  # after a restart, a standby may be the first leader
+            urls = settings.coordinator_urls
+            self._resources.first_routed_host = find_routed_host(settings.host, urls)
         history.blobs.record_progress = self._resources.watchdog.restart_timers
         self._training = TrainingThread(self._resources)
         self._health = HealthMeter(self._resources, self._training)

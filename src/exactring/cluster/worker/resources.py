@@ -32,6 +32,7 @@ class Resources:
     heartbeat_interval_s: float = HEARTBEAT_INTERVAL * DEFAULT_FAILURE_TIMEOUT_S  # likewise
     leader_interval_s: float = math.inf  # between the leader's heartbeats
     routed_host: str | None = None  # the local address that last routed to a coordinator
+    first_routed_host: str | None = None  # used if settings.advertised_host is None
     supervisor: SupervisorLink = field(default_factory=SupervisorLink)
     disconnection_count: int = 0  # from leaders
     _last_contact: LeaderHeard | LeaderMissed | None = None
@@ -42,6 +43,8 @@ class Resources:
     @property
     def advertised_host(self) -> str:
         host, may_move = self.settings.advertised_host, self.settings.follows_route
+        if host is None:
+            host, may_move = self.first_routed_host, True
         if host and may_move and self.routed_host not in (None, host):
             # DHCP may have replaced host. Otherwise only this leader is on another network.
             host = host if is_local_address(host) else None

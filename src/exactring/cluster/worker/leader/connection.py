@@ -84,6 +84,7 @@ def _update_routed_host(resources: Resources, socket: Socket) -> None:
         resources.routed_host = (
             find_routed_host(resources.settings.host, [url]) or resources.routed_host
         )
+        resources.first_routed_host = resources.first_routed_host or resources.routed_host
 
 
 async def _wait_for_first(
