@@ -388,7 +388,7 @@ class Leader:
         if self._state.publisher:
             self._state.publisher.check_record()
         published = self.published
-        if published is None or self._is_head_final(published):
+        if published is None or (self._is_head_final(published) and not self._reads.awaits_end()):
             self._context.actions.append(events.AnswerRead(request_id, published is not None))
         else:
             self._reads.add_read(request_id)

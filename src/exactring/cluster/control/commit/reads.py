@@ -64,9 +64,26 @@ class ReadConfirmer:
         elif confirmation.promised_epoch >= context.epoch:
             context.actions.append(Resign(f"{worker.hello.machine.name} follows a newer leader"))
 
+    def awaits_end(self) -> bool:
+        """Return whether machines have the last step's record, but none knows of its publication.
+
+        The next job would refuse them, if a reader of `finished` killed this coordinator.
+        """
+        if not self.is_head_final:
+            return False
+        step = self._context.head_step
+        states = (machine.state for machine in self._roster.list_usable())
+        holders = [item for item in states if item and item.record and item.record.step == step]
+        is_stored = any(item.published and item.published.step == step for item in holders)
+        return bool(holders) and not is_stored
+
     def answer_reads(self, memberships: tuple[Membership, ...]) -> None:
         """Answer the reads that a quorum of each of memberships has confirmed, or never will."""
         context, reads = self._context, self._reads
+        if self.is_head_final:
+            while reads and (reads[0].deadline_s <= context.now_s or not self.awaits_end()):
+                context.actions.append(AnswerRead(reads.popleft().request_id, True))
+            return
         if not reads or context.now_s < self._first_round_at_s:
             return
         published = context.published_record
@@ -86,7 +103,7 @@ class ReadConfirmer:
         reachable = voters.keys() | self._confirmed_by
         is_possible = self._is_quorum(memberships, reachable)
         while reads and (not is_possible or reads[0].deadline_s <= context.now_s):
-            context.actions.append(AnswerRead(reads.popleft().request_id, self.is_head_final))
+            context.actions.append(AnswerRead(reads.popleft().request_id, False))
             self.has_failed = True
         if reads and reads[0].round_number > self._round_number:
             self._round_number, self._confirmed_by = self._round_number + 1, set()
