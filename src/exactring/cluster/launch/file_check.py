@@ -20,6 +20,7 @@ import numpy as np
 
 import exactring
 from exactring.errors import ExactringError
+from exactring.system.files import walk_files
 
 # Four fifths of the mapped bytes. No step calls them.
 _UNUSED_LIBRARIES = ("libllvmlite", "openblas", "libgfortran")
@@ -100,7 +101,8 @@ def _build_error(path: str) -> ExactringError:
 
 def _list_sources() -> list[str]:
     """Return the loaded modules, and all of this package, since the command has loaded others."""
-    paths = set(map(str, Path(exactring.__file__).parent.rglob("*.py")))
+    package_paths = walk_files(Path(exactring.__file__).parent)
+    paths = {str(path) for path in package_paths if path.suffix == ".py"}
     for module in list(sys.modules.values()):
         spec = getattr(module, "__spec__", None)
         if spec is not None and spec.has_location and spec.cached:
