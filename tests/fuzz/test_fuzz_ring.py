@@ -102,8 +102,8 @@ def test_sparse_rows_are_refused_or_inside_their_tables(fuzzer):
 
 
 def describe_outcome(outcome):
-    _, statistics, update_counts, digest, flags = outcome
-    return statistics.tolist(), update_counts.tolist(), digest, flags
+    _, statistics, update_counts, *digests_and_flags = outcome
+    return statistics.tolist(), update_counts.tolist(), *digests_and_flags
 
 
 def test_a_damaged_frame_fails_the_step_or_changes_nothing(fuzzer, monkeypatch):
