@@ -115,6 +115,8 @@ A stop binds a coordinator B that was running, and must not bind one that starte
 
 The stored times and the clocks' readings are the same. No counter survives a reboot, and no message has passed between B and anyone who knew of the stop. A suspended voter whose clocks stand still gives the converse.
 
+That holds only if B never exchanged a message with the leader. In the expected failure, B was reachable before the cut, so an independent review named a fix that is left to try: the stop lists the `process_id`s that are known to run, and binds those without a clock.
+
 ## The review, and the fixes that followed
 
 An independent reviewer tried to refute the first version. The pairs and the three histories hold as arguments. But the code did not meet their premise in three ways, which are [fixed](bugs/new-gaps-between-stores.md), and five parts were not proved. All five are now built.

@@ -35,7 +35,8 @@ Besides, the two published saves stay until the next is published, and nothing i
 | Less than 3 + 1/R | No fix on the disks. Three saves are on the disk at each publication, and one of them needs its copies |
 | From there to 3 + 2/R | The attempt below failed |
 | From there to 3.25 + 2/R | The reserve, below |
-| Saves are forced faster than they are copied, with less than 5 + 2/R | No fix on the disks, as shown below |
+| Saves are forced over three times faster than they are copied, with less than 5 + 2/R | No fix on the disks, as shown below |
+| They are forced one to three times faster | A fix is left to try: by the same count, 4 + 2/R suffices. In an independent review's simulation with copies of 2T and an interval of 1.4T, room for 5.4 saves gave an age of 25.6T, against the limit of 12T |
 | One copy of the state takes C > 30 s | No fix while the steps go on. Just before a copy is complete, the previous one is 2C old, and copies in parallel share the same links. Stopping the steps would cost more time than the recomputation that it bounds, and a recomputation loses no data |
 
 The first and fourth case are expected failures in `tests/simulation/test_known_copy_issues.py`.
