@@ -20,7 +20,7 @@ from exactring.cluster.protocol import (
 )
 from exactring.job.hashes import hash_job
 from exactring.storage.commit_defects import CommitDefect
-from exactring.storage.commit_record import CommitRecord
+from exactring.storage.commit_record import CommitRecord, Retention
 from exactring.storage.directories.file_systems import read_file_system_id
 from exactring.storage.directories.history import HistoryStore
 from exactring.storage.directories.history_reader import HistoryDelta
@@ -103,7 +103,19 @@ class Replica(HistoryStore):
                 stored = self._extend(stored, commit.record, commit.job, entries, commit.manifests)
                 self._state_file.write_records(state, stored)
                 self._delete_superseded_manifests(commit.record, state.published)
+                if state.published and state.published == state.record:
+                    self._complete_deletion(state.published, commit.record)
         return None
+
+    def _complete_deletion(self, published: CommitRecord, proposal: CommitRecord) -> None:
+        """A voter in a crash loop may have kept what published no longer retains.
+
+        Only a later save shows that no recomputation needs those steps.
+        """
+        if proposal.recent_saves[-1].step > published.step:
+            retentions = published.retention, proposal.retention
+            steps = tuple(step for retention in retentions for step in retention.steps)
+            self.delete_checkpoints(Retention(min(item.first_step for item in retentions), steps))
 
     def store_delta(
         self,

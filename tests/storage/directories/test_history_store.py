@@ -105,6 +105,17 @@ def test_voter_that_no_publication_frees_keeps_no_superseded_orphan_manifest(sto
     assert names == ["step-000000004", "step-000000010"]
 
 
+def test_next_save_frees_the_checkpoints_that_a_publication_has_left(store):
+    """A voter in a crash loop gets no publication that frees them, or dies before the deletion."""
+    for step in range(1, 5):
+        store.checkpoints.write_chunks(step, [ChunkState(0, hash_chunk_state(b"a"), b"a")])
+    assert commit_entries(store, 2, [LEDGER[5]])
+    store.mark_published((1, 2), frees_checkpoints=False)
+    assert commit_entries(store, 3, [LEDGER[6]])
+    names = sorted(path.name for path in store.checkpoints.directory.iterdir())
+    assert names == ["step-000000004", "step-000000005", "step-000000006"]
+
+
 def test_late_commit_is_stored_while_a_new_generation_deletes_its_step(store, monkeypatch):
     sync_file = files.sync_file
 
