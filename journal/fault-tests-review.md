@@ -63,7 +63,7 @@ A second model review, again of no changes of its own, read the changed and dele
 
 | Test | Verdict |
 |---|---|
-| `test_changed_week_is_refused[mask that counts from 1]` | **Weaker, with the product.** 20c8de82 refused its earlier input, one erased record in a new series of 49. That week is now [accepted with a warning](bugs/masked-erasures-pass-as-a-series.md), so that ordinary new series pass. The input is a strict expected failure and a known issue. |
+| `test_changed_week_is_refused[mask that counts from 1]` | **Weaker, with the product.** 20c8de82 refused its earlier input, one erased record in a new series of 49. That week is now [accepted with a warning](bugs/masked-erasures-pass-as-a-series.md), so that ordinary new series pass. That was undone: the input is refused again. |
 | `test_neither_an_ellipsis_nor_a_declared_value_is_an_erasure` | It gained an exclusion on the label, and so lost the label without one. No test of its file failed if punctuation in any label counted as blank. **Restored** as `test_punctuation_in_a_label_without_an_exclusion_is_no_erasure`, which does. With an exclusion on the label, a negative class like `+` counts as blank, as the manual says. |
 | `test_values_select_what_they_do_in_the_whole_column` | As strict: one more text key keeps the column text. Reader 6 refuses the earlier input, a key of mostly dates, as the changelog says. Reader 5 did so in another order of rows. |
 | `test_job_on_a_released_dataset_compares_exactly` | A deleted expected failure. `test_inexact_jobs.py` requires a refusal of both its inputs. `test_a_job_value_is_checked_as_the_job_compared_it` disables that refusal to build an earlier release's bundle, with the same assertions. |
