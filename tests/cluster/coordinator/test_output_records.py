@@ -1,12 +1,16 @@
 """The voter records beside --output, if the job has no permission there or the store is down."""
 
+import asyncio
 import errno
 from unittest.mock import Mock
 
 import pytest
+from msgspec.structs import replace
 
 from exactring.cluster.coordinator import output_records
 from exactring.cluster.coordinator.output_records import OutputRecords, has_sibling
+from exactring.cluster.coordinator.witness_reader import WitnessReader
+from exactring.cluster.settings import BundleOutput, CoordinatorSettings, RunOptions, RunSettings
 from exactring.cluster.store.store_url import normalize_store_url
 from exactring.object_store import parse_path
 from exactring.object_store.client import AccessDeniedError, StoreUnavailableError
@@ -54,6 +58,46 @@ def test_read_of_the_status_repeats_no_refused_request(tmp_path, monkeypatch):
     records.read_records()
     assert not records.has_final_record(RECORD.run_id)
     assert records._records.has_final_record.call_count == 1  # the mock is that of read_records too
+
+
+def create_reader_with_backup(directory):
+    run = RunSettings(job=JOB, options=RunOptions(backup_path=directory / "backup"))
+    output = BundleOutput(directory / "bundle", b"")
+    settings = CoordinatorSettings(run=run, run_directory=directory, host="", port=0, output=output)
+    return WitnessReader(settings), replace(RECORD, settings_hash=run.hash_settings())
+
+
+async def serve_until(reader, condition):
+    task = asyncio.create_task(reader.serve_requests(lambda: None))
+    reader.evidence.start_term()
+    async with asyncio.timeout(20):
+        while not condition():
+            await asyncio.sleep(0.01)
+    task.cancel()
+
+
+def test_backup_hides_no_output_record_from_voters_that_predate_it(tmp_path):
+    reader, earlier = create_reader_with_backup(tmp_path)
+    later = replace(earlier, epoch=earlier.epoch + 1)
+    OutputRecords(tmp_path / "bundle").write_record(later, is_final=False)
+    reader.evidence.add_record(earlier, is_published=True)
+    asyncio.run(serve_until(reader, lambda: not reader.evidence.has_unread_witness))
+    assert reader.evidence.list_publications() == [later]
+
+
+def test_refused_read_beside_the_output_delays_no_job_with_a_backup(tmp_path, monkeypatch):
+    create_failing_records(tmp_path / "bundle", monkeypatch, AccessDeniedError("denied"))
+    reader, record = create_reader_with_backup(tmp_path)
+    reader.evidence.add_record(record, is_published=True)
+    asyncio.run(serve_until(reader, lambda: not reader.evidence.has_unread_witness))
+    assert reader.evidence.list_publications() == [record] and not any(tmp_path.iterdir())
+
+
+def test_outage_beside_the_output_delays_no_read_of_the_backup(tmp_path, monkeypatch):
+    create_failing_records(tmp_path / "bundle", monkeypatch, StoreUnavailableError("down"))
+    reader, _ = create_reader_with_backup(tmp_path)
+    asyncio.run(serve_until(reader, lambda: not reader.evidence.is_backup_unknown))
+    assert reader.evidence.is_output_unknown
 
 
 def test_root_of_a_bucket_has_no_sibling():

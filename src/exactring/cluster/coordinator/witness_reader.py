@@ -119,8 +119,10 @@ class WitnessReader:
     async def _check_output(self, directory: Path, get_leader: Callable[[], Leader | None]) -> None:
         """A bundle stays unknown. A leader that waits for it exits, so the next start checks it."""
         evidence, has_bundle, due_at_s = self.evidence, False, 0.0
+        records: list[CommitRecord] = []
         while not (has_bundle and (evidence.is_awaited or self._has_rival(get_leader()))):
             await asyncio.sleep(TICK_INTERVAL_S)
+            self._add_output_notices(records)  # a machine may report their run after the read
             is_due = time.monotonic() >= due_at_s and self._has_rival(get_leader())
             if (evidence.is_output_unknown or is_due) and not has_bundle:
                 due_at_s = time.monotonic() + RETRY_INTERVAL_S
@@ -128,9 +130,14 @@ class WitnessReader:
                     has_bundle = await _call_in_thread(
                         partial(output_records.has_bundle, directory)
                     )
+                    if self._backup_path and self._output_records and not has_bundle:
+                        # The voters' records may predate the first one that names --output.
+                        read = partial(self._read_output, self._output_records, None)
+                        records = await _call_in_thread(read)
                 except (OSError, ExactringError):
                     await asyncio.sleep(RETRY_INTERVAL_S)
                 else:
+                    self._add_output_notices(records)
                     evidence.is_output_unknown = evidence.has_bundle = has_bundle
         raise ExactringError(f"--output {directory} now has a bundle; repeat the command")
 
@@ -169,10 +176,13 @@ class WitnessReader:
             records = await _call_in_thread(read)
         if (path := self._backup_path) is None:
             return records
+        self._add_output_notices(records)
+        return await _call_in_thread(partial(self._read_records, path, voter_record))
+
+    def _add_output_notices(self, records: list[CommitRecord]) -> None:
         for record in records:
             if not record.coordination.backup_path:
                 self.evidence.add_notice(record)
-        return await _call_in_thread(partial(self._read_records, path, voter_record))
 
     async def _serve_history(self, path: Path) -> None:
         evidence = self.evidence
