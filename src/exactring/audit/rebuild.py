@@ -192,7 +192,13 @@ def _try_pairing(
                 f"of those would not show; {output_directory} has the bundle's dataset hash and "
                 "can be replayed, but the audit needs the recorded snapshot"
             )
-        names = [*dict.fromkeys(item.record.name for item in pairing if not item.is_identical)]
+        # The parts of a split file are one source, but two masked names may be equal.
+        names_by_source = {
+            (item.record.name, item.record.sha256) if item.is_merged else index: item.record.name
+            for index, item in enumerate(pairing)
+            if not item.is_identical
+        }
+        names = [*names_by_source.values()]
         return RebuildResult(result.dataset_hash, result.manifest, names, verifier.list_warnings())
     return max(failures, key=lambda failure: failure.has_dataset_hash)
 
