@@ -4,6 +4,9 @@ import math
 import operator
 import shutil
 import signal
+import socket
+import subprocess
+import sys
 from collections import Counter
 from pathlib import Path
 from unittest.mock import Mock
@@ -168,3 +171,34 @@ def test_few_tasks_go_to_distinct_fast_hosts():
     dask_stage.Stage(client, Mock(), "fit", [b""] * 4, len(processing), counts).start_tasks()
     expected = ["tcp://10.0.0.5:1", "tcp://10.0.0.4:0", "tcp://10.0.0.3:0", "tcp://10.0.0.5:2"]
     assert client.map.call_args.kwargs["workers"] == expected
+
+
+@pytest.mark.parametrize("address", ["127.0.0.1", "http://127.0.0.1:1", "tcp://127.0.0.1:port"])
+def test_failed_start_leaves_no_client_for_the_garbage_collector_to_close(address):
+    """A collection can occur while the next client's start holds LoopRunner._lock."""
+    script = f"""
+import gc, os, signal
+from distributed.utils import LoopRunner
+from exactring.engines.selection import open_engine
+from exactring.errors import InputError
+gc.disable()
+try:
+    open_engine({address!r}, None)
+except InputError:
+    pass
+signal.alarm(30)
+with LoopRunner._lock:
+    gc.collect()
+os._exit(7)
+"""
+    assert subprocess.run([sys.executable, "-c", script], timeout=300).returncode == 7
+
+
+@pytest.mark.timeout(120)
+def test_scheduler_that_accepts_but_never_answers_ends_the_start(monkeypatch):
+    """The kernel accepts connections for a paused scheduler."""
+    monkeypatch.setattr(dask_engine, "SCHEDULER_TIMEOUT_S", 0.5, raising=False)
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        address = f"tcp://127.0.0.1:{listener.getsockname()[1]}"
+        with pytest.raises(ClusterError, match=f"--scheduler {address}: it does not answer"):
+            open_engine(address, None)

@@ -16,7 +16,13 @@ from typing import Any
 from distributed import Client
 
 from exactring.engines import dask_worker
-from exactring.engines.dask_stage import POLL_INTERVAL_S, Stage, call_scheduler, read_worker_states
+from exactring.engines.dask_stage import (
+    POLL_INTERVAL_S,
+    SCHEDULER_TIMEOUT_S,
+    Stage,
+    call_scheduler,
+    read_worker_states,
+)
 from exactring.engines.dask_worker import METADATA_KEY, Call, SharedArguments
 from exactring.engines.engine import (
     ClusterError,
@@ -40,6 +46,23 @@ BROADCAST_TIMEOUT_S = 5.0  # a worker that has not answered by then is checked b
 _MAX_METADATA_BYTES = 256 << 10  # the scheduler sends these to every worker
 
 
+class _SchedulerClient(Client):  # type: ignore[misc]
+    """A client whose start has a timeout, and which the garbage collector never closes."""
+
+    def start(self, **options: Any) -> None:
+        try:  # the client's own timeout does not cover the handshake
+            super().start(callback_timeout=SCHEDULER_TIMEOUT_S, **options)
+        except BaseException as error:
+            with suppress(OSError):
+                self.close()
+            if isinstance(error, TimeoutError):
+                raise TimeoutError("it does not answer") from error
+            raise
+
+    def __del__(self) -> None:
+        """Skip close(): it takes a lock that the interrupted thread may hold for another client."""
+
+
 class DaskEngine(Engine):
     is_distributed = True
 
@@ -51,7 +74,9 @@ class DaskEngine(Engine):
         self._run_checked = build_checked_call(dask_worker.__name__)
         logging.getLogger("distributed.client").setLevel(logging.CRITICAL)  # we raise its errors
         try:
-            self._client = Client(address, timeout=CONNECT_TIMEOUT_S, set_as_default=False)
+            self._client = _SchedulerClient(
+                address, timeout=CONNECT_TIMEOUT_S, set_as_default=False
+            )
         except ValueError as error:
             raise EngineUsageError(
                 f"--scheduler {address!r} is not like tcp://HOST:PORT: {error}"
