@@ -44,9 +44,12 @@ The check before a save reads 43 MB in 3 ms. 1,000 workers were not measured. Wi
 **Impossible on one host.** A bit flips in the operating system's own pages, which no process can read. Or it flips while a file without a recorded checksum is written, such as a checkout's source or a locally built interpreter.
 Take another host on which that same file was written on purpose. Every byte that `train` can read is equal on both, and on the second the result is the right one for that program. The case `in-the-installed-file` is the expected failure.
 
+**Tried, and it failed.** The first version of this page also called a flip during `pip install` undetectable. An independent review refuted that: a wheel's `RECORD` has SHA-256 hashes.
+A prototype compared the sources and libraries of NumPy, Numba, llvmlite and msgspec with them. All 1,311 files of an installation by pip matched. In a fresh, intact one from conda-forge, 36 of 1,308 differed, among them libraries of all four packages.
+So the check would refuse ordinary installations. Limited to those of pip, it would still refuse stripped images, and miss the bytecode, the interpreter and the kernel cache, which have no recorded hash.
+
 **Possible, and not done.**
 
-- The first version of this page also called a flip during `pip install` undetectable. An independent review refuted that: a wheel's `RECORD` has SHA-256 hashes, 1,936 files took 0.6 s, and bytecode can be compiled again. That check would also refuse every stripped or patched installation, which works today.
 - With more than three machines, every third shares an interpreter. An error passes if it changes only values whose two computations both ran on such machines. One interpreter for each of 1,000 machines would need 195 GB.
 - The kernels are compiled once, and LLVM's 156 MB are not checked. Compiling twice would double the 135 s of a first start.
 - A dependency that only the command loads, such as PyArrow for a job's excluded values, is not compared. The caller of the API may have loaded gigabytes of other libraries.
