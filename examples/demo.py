@@ -33,7 +33,7 @@ def train_and_kill_worker(directory: Path) -> api.Status:
     killed_pids: list[int] = []
 
     def kill_worker_once(status: api.Status) -> None:
-        if not killed_pids and status.state == "running":
+        if not killed_pids and status.state == "running" and status.saved_step is not None:
             processes = json.loads((directory / "run" / "cluster.json").read_text())["processes"]
             killed_pids.append(next(item["pid"] for item in processes if item["role"] == "worker"))
             os.kill(killed_pids[0], signal.SIGKILL)

@@ -83,5 +83,5 @@ def test_bad_argument_is_refused_by_name(tmp_path, options):
 def test_demo_shows_equal_hashes(tmp_path):
     output = run_script(ROOT / "examples/demo.py", tmp_path)
     first_hash, second_hash = re.findall(r"\b[0-9a-f]{64}\b", output)
-    assert "killed worker" in output
+    assert re.search(r"killed worker process \d+ at saved step \d+", output)
     assert first_hash == second_hash
