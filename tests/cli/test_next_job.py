@@ -5,6 +5,7 @@ import functools
 import shutil
 
 import pytest
+from msgspec.structs import replace
 
 from exactring.cluster.run_reader import open_run
 from exactring.storage.directories import stored_runs
@@ -22,7 +23,10 @@ from tests.support.commands import (
     wait_for_status,
     write_job_file,
 )
+from tests.support.jobs import build_job
+from tests.support.ledgers import build_ledger
 from tests.support.machine_records import delete_record_field
+from tests.support.records import build_history
 from tests.support.waiting import wait_until
 
 MARKER_PATH = "checkpoints/step-000000001/marker"
@@ -265,3 +269,12 @@ def test_copy_of_a_deleted_run_does_not_displace_a_later_run_of_its_job(tmp_path
             assert resumed.run_id == later.run_id != first.run_id
             assert resumed.saved_step >= later.saved_step
             wait_for_status(url, lambda status: status.machine_count == 3)
+
+
+@pytest.mark.parametrize(("until_step", "has_ended"), [(None, False), (4, False), (3, True)])
+def test_published_until_step_ends_the_run_without_done(tmp_path, until_step, has_ended):
+    job, store = build_job(steps=8), HistoryStore(tmp_path)
+    history = build_history(job, build_ledger(job)[:4])
+    store.open_for_writing()
+    store.store_published(replace(history, record=replace(history.record, until_step=until_step)))
+    assert describe_runs(tmp_path).current.has_ended == has_ended

@@ -203,7 +203,14 @@ class CommitRecord(Struct, frozen=True, kw_only=True):
     resumed_run_id: str | None = None  # set when a run resumes on outdated disks
     exported_step: Natural | None = None  # if it equals step, a bundle has all of the ended run
     stopped_at_unix_s: float | None = None  # set by `stop`; a coordinator started later resumes
+    until_step: Natural | None = None  # its leader's --until-step
     failure: Failure | None = None  # an overflow, which every rerun would repeat
+
+    @property
+    def is_stopped(self) -> bool:
+        """Whether a stop, a failure or until_step ends the run until a later leader resumes it."""
+        has_until_step = self.until_step is not None and self.step >= self.until_step
+        return has_until_step or self.failure is not None or self.stopped_at_unix_s is not None
 
     @property
     def public_run_id(self) -> str:

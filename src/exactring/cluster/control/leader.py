@@ -518,6 +518,8 @@ class Leader:
             publisher.update_record(stopped_at_unix_s=stopped_at_unix_s)
             if stopped_at_unix_s is not None:
                 publisher.stopped_at_s = self._context.now_s
+        if latest and latest.record.until_step != self._context.run.options.until_step:
+            publisher.update_record(until_step=self._context.run.options.until_step)
         if self._state.failure:
             recovery.end_generation("the job failed")
             recovery.send_surveys()

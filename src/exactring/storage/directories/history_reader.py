@@ -73,8 +73,7 @@ class HistoryReader:
         state = self._state_file.read_state()
         if (record := state.published) is None:
             return False
-        is_stopped = record.failure is not None or record.stopped_at_unix_s is not None
-        return is_stopped or bool(self.read_finished_job_hashes())
+        return record.is_stopped or bool(self.read_finished_job_hashes())
 
     def read_finished_job_hashes(self) -> tuple[str, ...]:
         """Return the job's revisions if its last step is published."""

@@ -10,7 +10,7 @@ from exactring.cluster.consensus.quorum import is_confirmation_quorum
 from exactring.cluster.control.context import Context
 from exactring.cluster.control.events import AnswerRead, CheckLease, Resign
 from exactring.cluster.control.roster import Roster, Worker
-from exactring.storage.commit_record import MachineId, Membership
+from exactring.storage.commit_record import CommitRecord, MachineId, Membership
 
 # An unconfirmed read is answered without the head after the longer of these.
 MIN_READ_TIMEOUT_S = 0.7
@@ -65,23 +65,26 @@ class ReadConfirmer:
             context.actions.append(Resign(f"{worker.hello.machine.name} follows a newer leader"))
 
     def awaits_end(self) -> bool:
-        """Return whether machines have the last step's record, but none knows of its publication.
+        """Return whether machines have the record of the end, but none knows of its publication.
 
-        The next job would refuse them, if a reader of `finished` killed this coordinator.
+        The next job would refuse them, if a reader of the final state killed this coordinator.
         """
-        if not self.is_head_final:
+        if not self._is_end_record(self._context.published_record):
             return False
-        step = self._context.head_step
         states = (machine.state for machine in self._roster.list_usable())
-        holders = [item for item in states if item and item.record and item.record.step == step]
-        is_stored = any(item.published and item.published.step == step for item in holders)
-        return bool(holders) and not is_stored
+        holders = [item for item in states if item and self._is_end_record(item.record)]
+        return bool(holders) and not any(self._is_end_record(item.published) for item in holders)
+
+    def _is_end_record(self, record: CommitRecord | None) -> bool:
+        if record is None or record.step != self._context.head_step:
+            return False
+        return self.is_head_final or record.is_stopped
 
     def answer_reads(self, memberships: tuple[Membership, ...]) -> None:
         """Answer the reads that a quorum of each of memberships has confirmed, or never will."""
         context, reads = self._context, self._reads
         if self.is_head_final:
-            while reads and (reads[0].deadline_s <= context.now_s or not self.awaits_end()):
+            while reads and self._may_answer(reads[0]):
                 context.actions.append(AnswerRead(reads.popleft().request_id, True))
             return
         if not reads or context.now_s < self._first_round_at_s:
@@ -96,6 +99,8 @@ class ReadConfirmer:
             and self._is_quorum(memberships, self._confirmed_by)
         )
         while is_confirmed and reads and reads[0].round_number <= self._round_number:
+            if not self._may_answer(reads[0]):
+                return
             context.actions.append(AnswerRead(reads.popleft().request_id, True))
         members = itertools.chain(*memberships)
         # Only its state shows whether a machine has promised a later epoch in another run.
@@ -114,6 +119,9 @@ class ReadConfirmer:
         if needs_store and self._store_round_number is None:
             self._store_round_number = self._round_number
             context.actions.append(CheckLease())
+
+    def _may_answer(self, read: _Read) -> bool:
+        return read.deadline_s <= self._context.now_s or not self.awaits_end()
 
     def _has_asked_former_urls(self) -> bool:
         evidence = self._context.term.evidence
