@@ -66,13 +66,19 @@ def test_leader_with_proof_shows_steps_after_the_loss_of_all_machines(
     assert not any(record.unconfirmed for record in world.proposals)
 
 
+@pytest.mark.parametrize("is_proposing", [False, True])
 @pytest.mark.parametrize("retire_after_s", [None, RETIRE_AFTER_S])
-def test_paused_leader_counts_no_new_disk_as_a_voter(retire_after_s):
+def test_paused_leader_counts_no_new_disk_as_a_voter(retire_after_s, is_proposing):
     world, names = create_trained_world(5, has_separate_stores=True, retire_after_s=retire_after_s)
     first = next(item for item in world.coordinators.values() if item.leader.published)
     [second] = (item for item in world.coordinators.values() if item is not first)
-    # Its own store would get a pending record after the pause, although no reader does.
     world.clock.run_until(world.clock.now_s + 5, lambda: first.leader.publisher.is_caught_up)
+    if is_proposing:
+        proposal_count = len(world.proposals)
+        world.clock.run_until(world.clock.now_s + 5, lambda: len(world.proposals) > proposal_count)
+        pending, check_publication = world.proposals[proposal_count], world.check_publication
+        # Its own store gets that record after the pause. World still checks every read.
+        world.check_publication = lambda item: item.record == pending or check_publication(item)
     first.is_paused = True
     wait_for_read(world, 600)
     first.resume()
