@@ -106,3 +106,29 @@ A third model review, of no changes of its own, read every changed or deleted li
 | `test_a_flipped_flag_does_not_stop_the_job`, `test_run_counts_as_exported_after_a_kill_right_after_its_bundle`, `test_silent_coordinator_does_not_delay_a_worker_past_a_new_leaders_wait` | Former expected failures, with more cases. The earlier forms of the first two pass. The third moved to a virtual clock, with the same limit. |
 | The counts of processes in `test_python_api.py` and `test_train_command.py` | As strict: they include the fork servers, and none may outlive the command. |
 | Other changes | Added cases, stricter assertions, and mocks that follow the code. |
+
+## The remaining ranges
+
+A fourth model review, of no changes of its own, read the changed and deleted lines of `tests` from eea8162b to f1555198 and from 6858c693 to 2b9e8bd2. From 20c8de82 on, it also read those of
+`tests/object_store`, `engines`, `deploy`, `datasets`, `fuzz`, `cli`, `step` and `storage`, and the settings of pytest. It found no loosened limit, workload, seed or assertion.
+
+| Test | Verdict |
+|---|---|
+| `tests/object_store` | As strict: moved fixtures, a mock that follows the listing, and added cases. `test_pages_of_a_lost_machine_come_from_the_store_after_one_search` is stricter: no cached location spares the second search. |
+| `test_copies_wait_for_a_lost_machine_unless_many_shards_are_uncached` | The old expectation was the delay of second copies, which is gone. Its last assertion moved to `test_a_second_owner_also_waits_for_a_lost_machine`. |
+| The simulator's `reconnection_wait_s` | As strict: it keeps the earlier min(1.25 s, T/4), which leaves workers less time to reveal a later step. The product now always waits 1.25 s, so with T below 5 s the simulator's durations omit the difference. |
+| `test_machine_that_switches_after_sigterm_hands_over`, `test_leave_shrinks_a_stopped_job_to_two_machines` | As strict: exit code 6 is still required of an unfinished run. A finished one must now give 0, and resume. |
+| `test_flipped_index_tables.py` | Stricter: seven faults and three steps instead of an expected failure, and workers may no longer accept different hashes. |
+| `bit_flips.py` | As strict: its two new outcomes fail `test_flipped_bits_are_harmless_or_repaired`, as a stall does. |
+| `test_known_stall_issues.py`, `test_abnormal_ends.py`, `test_starved_processes.py`, `test_slow_write_of_the_ledger_keeps_the_term` | Former expected failures, with the same bodies. |
+| `test_full_voters.py`, `test_other_coordinators.py`, `test_overlapping_leaves.py`, `test_fuzz_ring.py`, `test_dask_engine.py`, `test_chart.py`, the simulated coordinator and worker | Added cases, stricter comparisons, and mocks that follow the code. |
+
+It then tried to restore the entries above that are marked as weaker.
+
+| Test | Result |
+|---|---|
+| `test_paused_leader_counts_no_new_disk_as_a_voter` | **Restored:** two more cases pause the leader during a proposal. Only that record is exempt from `check_publication`, and both fail without the exemption. |
+| `test_loss_of_all_holders_recomputes_one_interval[7-2]` | **Not restored.** It recomputes from step 0 on three of three seeds, and was an expected failure at d4ffc713 too. Its successor cannot keep the disk limit: after the loss of three of eight machines, the recomputation overfilled a disk with room for four to seven saves, and none with room for eight (one seed). |
+| The two tests that allow exit code 0 or 1 | **Not restored.** Their earlier form failed in six of six runs. A waiting coordinator now checks the bundle itself and exits with 0, as the manual says. |
+| The model check | `cluster_fault_model.py` now has zones, restored disks and `retire` for two runs, with an election as one transition. |
+| The entries that are weaker by design, or with the product | Not run. Their earlier forms assert a behaviour that a fix has removed; [weaker-promises](weaker-promises.md) and the README's known issues list the costs. |
