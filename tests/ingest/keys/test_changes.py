@@ -396,6 +396,43 @@ def test_first_week_after_an_upgrade_accepts_deleted_rows(preparer, reader_versi
         prepare_week(preparer, [[*keys[200:500], f"X{keys[107]}"]])
 
 
+@pytest.mark.parametrize("reader_version", [3, 4])
+@pytest.mark.parametrize(
+    ("keys", "pattern"),
+    [
+        *((format_keys("AK{}", 1000, 1600), x) for x in ("{}-R", "R-{}", "{}-2", "{}5")),
+        ([f"{CODES[index % 120][:2]}X{1000 + index}" for index in range(600)], "{}-R"),
+        (NUMBERS, "LN{}"),
+        (UUIDS, "{}-R"),
+    ],
+)
+def test_first_week_after_a_released_dataset_refuses_a_key_that_contains_an_excluded_one(
+    preparer, reader_version, keys, pattern
+):
+    key = keys[EXCLUDED_INDEX]
+    prepare_week(preparer, [keys], key, dialect=Dialect(reader_version=reader_version))
+    with pytest.raises(InputError, match="contain an excluded key"):
+        prepare_week(preparer, [[*keys, pattern.format(key)]])
+    assert prepare_week(preparer, [keys]) == [EXCLUDED_INDEX]
+
+
+@pytest.mark.parametrize("reader_version", [3, 4])
+@pytest.mark.parametrize(
+    "keys",
+    [
+        [f"AK{number}{suffix}" for number in range(1000, 1300) for suffix in ("", "-R")],
+        [f"{CODES[index][:3]}X-{2_024_000_000 + index // 2 + index % 9}" for index in range(600)],
+    ],
+    ids=["suffixes", "branches with equal numbers"],
+)
+def test_released_dataset_accepts_its_own_keys_with_the_digits_of_an_excluded_one(
+    preparer, reader_version, keys
+):
+    prepare_week(preparer, [keys], keys[8], dialect=Dialect(reader_version=reader_version))
+    for _ in range(2):
+        assert prepare_week(preparer, [keys]) == [8]
+
+
 def test_released_exclusion_of_a_small_number_accepts_an_unchanged_file(preparer):
     keys = [*range(1, 50), *format_keys("N{}", 100, 150)]
     prepare_week(preparer, [keys], 7, ignore=["id"], dialect=Dialect(reader_version=3))

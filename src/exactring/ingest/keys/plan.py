@@ -18,6 +18,7 @@ from exactring.ingest.keys.digest_tables import (
     DigestTable,
     contains_rows,
     count_values,
+    decode_rows,
     digest_texts,
     find_rows,
     merge_rows,
@@ -33,6 +34,7 @@ from exactring.ingest.keys.given import GivenExclusions, read_filters
 from exactring.ingest.keys.lifting import CarriedColumn, collect_rows
 from exactring.ingest.keys.matching import VALUES, ColumnPlan, digest_variants
 from exactring.ingest.keys.ranges import describe_range, get_range_kind
+from exactring.ingest.keys.shapes import thin_sample
 from exactring.ingest.keys.value_tables import store_value_tables
 from exactring.ingest.options import PrepareOptions, normalize_name
 from exactring.ingest.plan.kinds import assign_kinds
@@ -178,6 +180,8 @@ def resolve_key_plan(
             summary = replace(summary, is_widened=bool(total.counts.get("text")))
             stored = replace(column.stored, type="text" if summary.is_widened else "integer")
             column = replace(column, stored=stored)
+        if plan.reads_all_key_cells and not is_outdated:
+            column = _sample_converted_values(column, total)
         columns.append(_decide_variants(column, total))
         summaries.append(summary)
     return replace(key_plan, columns=tuple(columns), summaries=tuple(summaries))
@@ -189,6 +193,18 @@ def read_given_exclusions(
     """Return the column's exclusions of options, in each distinct notation of the input."""
     filters = [x for x in options.excluded_filters if normalize_name(x.column) == stored.name]
     return [read_filters(item, filters) for item in _list_readings(plan, stored).values()]
+
+
+def _sample_converted_values(column: ColumnPlan, total: ColumnEvidence) -> ColumnPlan:
+    """Formats 1 to 3 have no value_sample, so the next scan compares the keys that were selected.
+
+    They count as given values, for which no earlier input listed companions either.
+    """
+    stored = column.stored
+    if not (stored.is_converted and stored.profile) or stored.value_sample:
+        return column
+    sample = thin_sample(decode_rows(column.given_sample + total.selected_sample))
+    return replace(column, given_sample=sample.tobytes())
 
 
 def _decide_variants(column: ColumnPlan, total: ColumnEvidence) -> ColumnPlan:
