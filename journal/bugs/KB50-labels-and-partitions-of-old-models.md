@@ -5,7 +5,7 @@
 **A wholly excluded partition.** Readers 1 to 3 stored neither a file's partition value nor its records. But their lineage has the order of the files, and their manifest the excluded ranges.
 So the first or last file is wholly excluded if the range at that end has at least its rows. Scoring now checks that, and then only warns of the unknown value.
 
-A file between others is accepted if the lineage has the digest of its partition value (`test_partition_that_a_released_bundle_excludes_by_value_is_scored_alone`).
+A file between others is accepted if an exclusion of the lineage selects its partition value (`test_partition_that_a_released_bundle_excludes_by_value_is_scored_alone`).
 
 **No fix for such a file that was excluded otherwise.** Take three files with 160 records, of which 40 to 79 are excluded, and a middle file of 40 rows. If the first has 40 rows, the middle one was excluded, and must be scored. If it has 80, the middle one trained, and under another
 partition value it gets wrong scores. The input for scoring is the same, and the bundle has only the size and the SHA-256 of the first file, which do not give its row count (`test_excluded_middle_partition_has_the_bundle_of_a_trained_one`).

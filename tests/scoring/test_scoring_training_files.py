@@ -91,17 +91,24 @@ def test_excluded_partition_of_a_released_bundle_is_scored_alone(tmp_path, index
     assert len(api.predict(bundle, paths[index])) == 40
 
 
-def test_partition_that_a_released_bundle_excludes_by_value_is_scored_alone(tmp_path):
-    paths = [tmp_path / "in" / f"servicer={name}" for name in ("Acme", "Birch", "Cedar")]
+@pytest.mark.parametrize(
+    ("values", "fields"),
+    [
+        (["Acme", "Birch", "Cedar"], {"values": ["Birch"]}),
+        (["Acme", "Birch%20Co", "Cedar"], {"values": ["birch co"]}),
+        (["Acme", "Birch", "Cedar"], {"minimum": "Ba", "maximum": "Bz"}),
+        (["1", "2.0", "Cedar"], {"values": ["2", "Dune"]}),
+        (["Acme", "__HIVE_DEFAULT_PARTITION__", "cedar"], {"values": [""]}),
+    ],
+)
+def test_partition_that_a_released_bundle_excludes_by_value_is_scored_alone(
+    tmp_path, values, fields
+):
+    paths = [tmp_path / "in" / f"servicer={name}" for name in values]
     for number, path in enumerate(paths):
         write_rows(path / "a.csv", build_rows(number))
-    filters, dialect = (
-        [ColumnFilter(column="servicer", values=["Birch"])],
-        api.Dialect(reader_version=3),
-    )
-    bundle = build_bundle(
-        tmp_path, tmp_path / "in", dialect=dialect, keys=["id"], excluded_filters=filters
-    )
+    filters, dialect = [ColumnFilter(column="servicer", **fields)], api.Dialect(reader_version=3)
+    bundle = build_bundle(tmp_path, paths, dialect=dialect, keys=["id"], excluded_filters=filters)
     assert len(api.predict(bundle, paths[1])) == 40
     with pytest.raises(InputError, match="unknown keys"):
         api.predict(bundle, paths[0].rename(tmp_path / "in/servicer=Other"))

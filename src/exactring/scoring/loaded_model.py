@@ -40,7 +40,7 @@ from exactring.scoring.training_files import (
     has_excluded_value,
     is_known_partition,
     list_excluded_ends,
-    list_excluded_texts,
+    list_released_exclusions,
 )
 from exactring.storage.ledger.entry import LedgerEntry
 from exactring.system.background import ThreadExecutor
@@ -78,7 +78,7 @@ class ModelPackage:
         self.package_hash, self._training_files = hash_package(package), package.training_files
         read_lineage = functools.cache(lambda: source.read_lineage(job))
         self._excluded_ends = list_excluded_ends(self.encoder.manifest, read_lineage)
-        self._excluded_texts = list_excluded_texts(self.encoder.manifest, read_lineage)
+        self._exclusions = list_released_exclusions(self.encoder.manifest, read_lineage)
         self.preprocessing = self.encoder.profile.preprocessing
         self.targets = self.preprocessing.targets or ()  # empty for one binary label
         self.target_names = [item.name for item in self.targets] or [self.preprocessing.label]
@@ -153,7 +153,7 @@ class ModelPackage:
             for source in list_sources(inputs, lambda _: None)
             if column in map(normalize_name, source.partition_values)
             and not is_known_partition(source, column, self._training_files)
-            and not has_excluded_value(source, column, self._excluded_texts)
+            and not has_excluded_value(source, column, self._exclusions, self.preprocessing.rules)
             and not self._is_excluded_end(source, options)
         ]
         reading = {"dialect": options.dialect, "missing_values": options.missing_values}

@@ -6,16 +6,13 @@ from contextlib import suppress
 import msgspec
 
 from exactring.compat.readers.version_rules import LAST_FORMAT_VERSION
-from exactring.datasets.manifest import Manifest, hash_manifest
+from exactring.datasets.manifest import Manifest, ValueRules, hash_manifest
 from exactring.datasets.package import COMPARED_DIALECT_FIELDS, TrainingFiles, decode_source_lineage
 from exactring.datasets.stored_exclusions import BundleLineage, StoredExclusion
 from exactring.errors import ExactringError
-from exactring.ingest.keys.digest_tables import digest_texts, find_rows
-from exactring.ingest.keys.lifting import collect_rows
 from exactring.ingest.lineage import hash_sources
 from exactring.ingest.options import Dialect, normalize_name
 from exactring.ingest.sources.listing import Inputs, Source
-from exactring.ingest.values.text import build_text_array
 from exactring.system.decoding import DECODE_ERRORS
 
 
@@ -40,22 +37,25 @@ def is_known_partition(source: Source, column: str, files: TrainingFiles) -> boo
     return bool(files.excluded_hashes) and hash_sources([source])[0].sha256 in files.excluded_hashes
 
 
-def has_excluded_value(source: Source, column: str, items: Sequence[StoredExclusion]) -> bool:
-    """Return whether items, from list_excluded_texts, have the partition value of source."""
-    texts = [x for key, x in source.partition_values.items() if x and normalize_name(key) == column]
-    digests = digest_texts(column, build_text_array(texts))
-    return bool(find_rows(collect_rows(items, column, "text"), digests)[1].any())
+def has_excluded_value(
+    source: Source, column: str, items: Sequence[StoredExclusion], rules: ValueRules
+) -> bool:
+    """Return whether items, from list_released_exclusions, select the partition value of source."""
+    from exactring.compat.readers.exclusions.partition_values import is_excluded_value
+
+    texts = (x for key, x in source.partition_values.items() if normalize_name(key) == column)
+    return any(is_excluded_value(column, text, items, rules) for text in texts)
 
 
-def list_excluded_texts(
+def list_released_exclusions(
     manifest: Manifest, read_lineage: Callable[[], bytes]
-) -> list[StoredExclusion]:
-    """Return the digests of the values that a model of readers 1 to 3 excludes."""
+) -> Sequence[StoredExclusion]:
+    """Return the exclusions by value or range of a model of readers 1 to 4."""
     exclusions = None
     if manifest.format_version <= LAST_FORMAT_VERSION and manifest.excluded_ranges:
         with suppress(ExactringError, OSError, *DECODE_ERRORS):  # as in list_excluded_ends
             exclusions = msgspec.json.decode(read_lineage(), type=BundleLineage).exclusions
-    return [item for item in exclusions.items if item.kind == "text"] if exclusions else []
+    return exclusions.items if exclusions else ()
 
 
 def list_excluded_ends(manifest: Manifest, read_lineage: Callable[[], bytes]) -> dict[str, int]:
