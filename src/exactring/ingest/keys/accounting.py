@@ -301,9 +301,7 @@ class _ColumnAccount:
         return replace(
             stored,
             has_amount_profile=as_amounts is not None,
-            kind=column.kind
-            if total.counts.get("present") or column.compares_keys
-            else stored.kind,
+            kind=column.kind if self._decides_kind() else stored.kind,
             type=stored.type or self._infer_type(),
             has_offsets=bool(total.counts.get("offset")),
             has_large_float32=bool(total.counts.get("float32")),
@@ -407,6 +405,16 @@ class _ColumnAccount:
             return None
         description = "that cannot be compared with the excluded ones of an earlier release"
         return Change(description, total.list_shape_examples())
+
+    def _decides_kind(self) -> bool:
+        """Return whether a key, a range or the digest of a given value depends on the kind."""
+        column = self.column
+        if self._total.counts.get("present") or column.ranges:
+            return True
+        if not self._plan.reads_all_key_cells or column.stored.is_converted:
+            return column.compares_keys
+        given = read_given_exclusions(self._plan, self._options, column.stored)[0]
+        return not given.has_only_words()
 
     def _infer_type(self) -> KeyType | None:
         column, counts = self.column, self._total.counts

@@ -20,6 +20,7 @@ from exactring.ingest.values.text import build_text_array, parse_texts
 
 MAX_EXAMPLE_COUNT = 5
 _MAX_MISS_COUNT = 20
+_NUMBER_OR_DATE_PART = r"(?i)\pN|\b(?:inf|infinity|nan)\b"
 
 
 class GivenExclusions(NamedTuple):
@@ -43,6 +44,11 @@ class GivenExclusions(NamedTuple):
         return self.reading.kind != "date" and any(
             match_pattern(build_text_array(x), ISO_DATE).any() for x in self.values.iterate_blocks()
         )
+
+    def has_only_words(self) -> bool:
+        """Return whether no value can be a number or a date."""
+        blocks = map(build_text_array, self.values.iterate_blocks())
+        return not any(match_pattern(item, _NUMBER_OR_DATE_PART).any() for item in blocks)
 
     def find_other_meaning(self, other: "GivenExclusions") -> str | None:
         """Return a value or range that means other keys in the reading of other."""
