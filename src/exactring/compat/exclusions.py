@@ -94,7 +94,9 @@ def read_carried_exclusions(options: PrepareOptions, work_directory: Path) -> Ca
     )
     profile_key_file = functools.partial(_profile_key_file, directory, manifest)
     columns = tuple(
-        replace(x, profile=profile_key_file(x.name)) if x.is_converted and x.kind != "date" else x
+        replace(x, profile=profile_key_file(x.name, accepts_dates=False))
+        if x.is_converted and x.kind != "date"
+        else x
         for x in columns
     )
     kept = (item for item in stored.items if item.kind in ("range", "missing", "distinct"))
@@ -258,24 +260,28 @@ def _match_added_spellings(name: str, digests: Rows, texts: Rows) -> Mask:
     return find_rows(sort_rows(grouped[find_rows(texts, plain)[1]]), digests)[1]
 
 
-def _profile_key_file(directory: Path, manifest: Manifest, name: str) -> KeyProfile | None:
-    """A dataset's key file shows what its keys were like. A bundle has none."""
+def _profile_key_file(
+    directory: Path, manifest: Manifest, name: str, accepts_dates: bool = True
+) -> KeyProfile | None:
+    """A dataset's key file shows what its keys were like. A bundle has none.
+
+    It has dates in ISO form, which show a snapshot, but not how an excluded one was written.
+    """
     names = [item.name for item in manifest.key_columns]
     if name not in names or not is_present(directory / get_keys_name(index := names.index(name))):
         return None
     total, blocks = ColumnEvidence(), iterate_key_lines(directory, manifest, index)
     with LocalEngine() as engine:
-        for evidence in engine.map_tasks(_profile_lines, ((lines,) for lines in blocks)):
+        for evidence in engine.map_tasks(_profile_lines, ((x, accepts_dates) for x in blocks)):
             if evidence is None:
                 return None
             total = merge_columns([total, evidence])
     return extend_profile(KeyProfile(), total, True) if total.counts.get("present") else None
 
 
-def _profile_lines(lines: pa.Array) -> ColumnEvidence | None:
-    """Return None for dates: a key file has them in ISO form, but an exclusion as written."""
+def _profile_lines(lines: pa.Array, accepts_dates: bool) -> ColumnEvidence | None:
     keys = parse_key_lines(lines, has_dates=False)
-    if keys.times.null_count < len(keys.times):
+    if keys.times.null_count < len(keys.times) and not accepts_dates:
         return None
     row_counts = np.bincount(keys.codes, minlength=len(keys.keys)) * keys.is_present
     column = ColumnPlan(stored=StoredKeyColumn(name=""), kind="text")

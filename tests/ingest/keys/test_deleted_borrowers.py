@@ -1,5 +1,6 @@
 """The categories of a borrower who was deleted upstream, without a sample of the earlier keys."""
 
+import datetime
 import re
 
 import pyarrow as pa
@@ -75,6 +76,25 @@ def test_dataset_of_an_earlier_reader_shows_a_snapshot(preparer, version, patter
     assert erase_borrower(preparer, (version, 6), pattern, range(3000, 6000), **options) == 0
 
 
+@pytest.mark.parametrize("version", [3, 4])
+@pytest.mark.parametrize("pattern", ["%Y-%m-%d", "%Y-%m-%d 09:30:00", "%d/%m/%Y"])
+def test_released_dataset_with_dates_as_keys_shows_a_snapshot(preparer, version, pattern):
+    def format_day(borrower, pattern=pattern):
+        return (datetime.date(2001, 1, 1) + datetime.timedelta(borrower)).strftime(pattern)
+
+    def build_week(borrowers):
+        return build_loans(borrowers).set_column(0, "id", [[*map(format_day, [*borrowers] * 2)]])
+
+    first = preparer.prepare_inputs(
+        build_week(range(3000)), Dialect(reader_version=version), keys=["id"]
+    )
+    filters = [exclude_values("id", format_day(7, "%Y-%m-%d"))]
+    options = {"preprocessing": preparer.output, "excluded_filters": filters}
+    for borrowers, expected in (SNAPSHOT, 1), (range(3000, 6000), 0):
+        second = preparer.prepare_inputs(build_week(borrowers), **options)
+        assert count_erased_keys(first, second) == expected
+
+
 def test_reader_5_repeats_its_snapshot_after_a_released_dataset(preparer):
     assert erase_borrower(preparer, (4, 5), "L{}", SNAPSHOT) == 0
 
@@ -107,8 +127,21 @@ def test_snapshot_without_a_sample_warns_of_the_keys_that_stay(preparer, history
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="new loans may have the same bytes")
-def test_snapshot_without_a_sample_erases_absent_keys(preparer):
-    assert prepare_weeks(preparer, "ignored", SNAPSHOT)[0] == 1
+@pytest.mark.parametrize("history", ["ignored", "released"])
+def test_snapshot_without_a_sample_erases_absent_keys(preparer, history):
+    assert prepare_weeks(preparer, history, SNAPSHOT)[0] == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="new loans may have the same bytes")
+def test_snapshot_in_another_form_erases_absent_keys(preparer):
+    first = preparer.prepare_inputs(build_loans(range(3000)), **HISTORIES["restated"][0])
+    second = preparer.prepare_inputs(
+        build_loans(SNAPSHOT, "M{}"),
+        preprocessing=preparer.output,
+        lifted_exclusions=["id"],
+        excluded_filters=[exclude_values("id", "M3", "M7")],
+    )
+    assert count_erased_keys(first, second) == 1
 
 
 @pytest.mark.parametrize("history", ["ignored", "released"])
