@@ -93,6 +93,28 @@ def test_another_unit_is_refused_with_few_events(tmp_path, scale):
         )
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a portfolio has its bytes")
+@pytest.mark.parametrize(
+    ("reader_version", "first", "second"),
+    [
+        pytest.param(6, (1, RARE_MONTH_COUNT), (3, RARE_MONTH_COUNT), id="few events"),
+        pytest.param(5, (1, 100), (2, 100), id="after reader 5"),
+        pytest.param(6, (1, 100), (3, 100 / 3), id="other odds"),
+        pytest.param(5, (1, RARE_MONTH_COUNT), (6, RARE_MONTH_COUNT), id="few after reader 5"),
+        pytest.param(6, (1, 100), (1 / 12, RARE_MONTH_COUNT), id="shorter with few events"),
+        pytest.param(6, (1, 2), (1 / 12, 2, 60, 20), id="shorter with few censored records"),
+    ],
+)
+def test_unit_that_equals_another_portfolio_is_refused(tmp_path, reader_version, first, second):
+    """first and second are the arguments of draw_durations."""
+    dialect = api.Dialect(reader_version=reader_version)
+    prepare_table(tmp_path / "first", draw_durations(*first), dialect, **HAZARD_FIELDS)
+    with pytest.raises(InputError, match="another unit"):
+        prepare_table(
+            tmp_path / "second", draw_durations(*second), preprocessing=tmp_path / "first"
+        )
+
+
 @pytest.mark.parametrize(("risk", "max_age"), [(0.25, 60), (1.5, 60), (1, 20), (1, 120), (1, 600)])
 def test_another_risk_or_follow_up_time_is_accepted_with_few_events(tmp_path, risk, max_age):
     prepare_hazards(first := tmp_path / "first", 1, RARE_MONTH_COUNT)

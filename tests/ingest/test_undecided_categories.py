@@ -172,6 +172,15 @@ def test_grouped_category_in_a_comma_separated_file_is_unknown(preparer):
     assert encode_cells(preparer, ["2.000"], ["21"], ",") == [OTHER_CATEGORY]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a decimal 2.000 has the same bytes")
+def test_grouped_category_in_a_parquet_file_is_unknown(preparer):
+    prepare_keys(preparer, [2, 7], ".")
+    pq.write_table(
+        pa.table({"id": ["2.000"], "age": [21]}), path := preparer.directory / "a.parquet"
+    )
+    assert preparer.encode_inputs(path, with_labels=False).categories[0, 0] == OTHER_CATEGORY
+
+
 def test_grouped_category_has_the_bytes_of_a_decimal_type(preparer):
     expected = prepare_keys(preparer, [2, 7], ".")
     numbers = pa.array([2]).cast(pa.decimal128(22, 3))
@@ -217,6 +226,17 @@ def test_released_training_with_decimal_commas_has_one_key_for_a_whole_number(pr
     source = preparer.write_file(format_table(["2,0", "2"] * 2, ";", rate=["1,5", "2,5"] * 2))
     preparer.prepare_inputs(source, categorical=["id"], dialect=RELEASED)
     assert len(set(preparer.encode_inputs(source).categories[:, 0])) == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it applies no mark to keys")
+def test_later_dataset_of_reader_3_has_one_key_for_a_whole_number(preparer):
+    first, second = (
+        preparer.write_file(format_table(keys * 2, ";", rate=["1,5", "2,5"] * 2))
+        for keys in (["7", "2"], ["2,0", "2"])
+    )
+    preparer.prepare_inputs(first, categorical=["id"], dialect=RELEASED)
+    preparer.prepare_inputs(second, preprocessing=preparer.output, allow_unknown=["id"])
+    assert len(set(preparer.read_records().categories[:, 0])) == 1
 
 
 def test_shape_of_training_needs_no_mark(preparer):

@@ -135,6 +135,14 @@ def test_bundle_of_reader_5_does_not_show_a_key_with_the_digits_of_an_excluded_o
     assert exclusions[0] == exclusions[1]
 
 
+@pytest.mark.xfail(strict=True, raises=InputError, reason="the bundle lists no companions")
+def test_earlier_key_in_a_changed_file_is_accepted_after_a_bundle_of_reader_5(preparer):
+    keys = OVERLAPPING_KEYS
+    prepare_week(preparer, [keys], keys[19], dialect=Dialect(reader_version=5))
+    bundle = write_bundle_preprocessing(preparer.output)
+    assert prepare_week(preparer, [keys[:-1]], preprocessing=bundle) == [19]
+
+
 def test_source_file_of_a_bundle_of_reader_5_has_no_changed_key(preparer):
     keys, dialect = OVERLAPPING_KEYS, Dialect(reader_version=5)
     paths = [preparer.directory / f"{index}.parquet" for index in range(2)]

@@ -159,6 +159,9 @@ ACCEPTED = {
     "random keys after a released bundle, or hashed copies": build_pair(
         CODES, CODES, [hash_key(key) for _, key in CODES[:100]], range(100)
     ),
+    "second loan after a released bundle, or a copy with a numeric suffix": build_pair(
+        CODES, CODES, [f"{format_code(ERASED)}-2"]
+    ),
     "two branches after a released bundle, or copies": (
         CODES,
         [*CODES, *list_series(range(600, 700), first=100_000)],
@@ -182,6 +185,9 @@ REFUSED = {
     ),
     "larger amounts that end in the excluded one, or a numeric prefix": build_pair(
         FRACTIONS, FRACTIONS, [f"42{key}" for _, key in FRACTIONS], BORROWERS
+    ),
+    "longer amounts that start with the excluded one, or a numeric suffix": build_pair(
+        FRACTIONS, FRACTIONS, [f"{key}42" for _, key in FRACTIONS], BORROWERS
     ),
     "placeholder among ignored amounts, or masked copies": build_pair(
         FRACTIONS, FRACTIONS, ["pending"] * 50, range(50)
