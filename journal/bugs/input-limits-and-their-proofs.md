@@ -16,18 +16,18 @@ Tests are below `tests/`. A quoted name is a pair of `support/ingest/equal_weeks
 | Refused: short counters at a round number | "counters that reach 10 in a window, ..."; "... in a panel, ..." | [Counting distinct numbers](ordinary-weeks-equal-changed-keys.md) |
 | Refused: a hexadecimal counter | "hexadecimal counter in a window, or a mask" | |
 | Refused: only new random keys in another spelling | "new uuids without hyphens, ..."; the three "new random keys ..." | |
-| Refused: a longer amount around an excluded fraction | "larger amounts that end in the excluded one, ..." | [Three rules](new-extended-fraction-escapes.md) |
+| Refused: a longer amount around an excluded fraction | "larger amounts that end in the excluded one, ..."; "longer amounts that start with ..." | [Three rules](new-extended-fraction-escapes.md) |
 | Refused: a new placeholder among ignored amounts | "placeholder among ignored amounts, or masked copies" | [It can be declared](new-ignored-column-gains-placeholder.md) |
-| Refused: the first dates of an empty column, or a code like `2021-13` | None is built. A digest does not show whether an unmatched value is a period, and `2021-13` may be a wrong date | [Accepting them lost erasures](new-empty-column-loses-period.md). One restatement ends the refusal |
+| Refused: the first dates of an empty column, or a code like `2021-13` | `PAIRS` of `ingest/keys/test_empty_columns.py`. A value with one reading, like `Mar 2020`, has none | [Accepting them lost erasures, and taking such a value for a date refused codes](new-empty-column-loses-period.md). Fixed for words. One restatement ends the refusal |
 | Fractions of several sizes that are renumbered, or extended to an earlier size | "larger amounts, ..."; "larger amount of an earlier size, ..."; "larger ignored amounts, ..."; "file of larger ignored amounts, ..." | [Three rules](new-extended-fraction-escapes.md) |
-| A deleted borrower's categories: no sampled identifier, or a bundle of d4ffc713 | `test_parent_without_a_sample_is_equal_for_a_snapshot_and_for_new_loans` | [Judging by the vocabularies](new-restated-week-keeps-erased-category.md) or [by any sample](new-label-shows-false-snapshot.md) erased trained rows. [Fixed after a dataset](new-earlier-dataset-hides-snapshot.md). A sample of every ignored column would help later weeks, but was not built: a bundle would have guessable hashes of the names and addresses that the user ignored |
+| A deleted borrower's categories: no sampled identifier, or a bundle of d4ffc713 | `test_parent_without_a_sample_is_equal_for_a_snapshot_and_for_new_loans` | [Judging by the vocabularies](new-restated-week-keeps-erased-category.md) or [by any sample](new-label-shows-false-snapshot.md) erased trained rows. [Fixed after a dataset](new-earlier-dataset-hides-snapshot.md). [A sample of every ignored column](ignored-columns-have-no-sample.md) worked, but revealed its keys |
 | The same, restated in another form | `test_snapshot_in_another_form_has_the_bytes_of_new_loans` | The same |
 | Midnights of another time zone database | `test_midnight_of_another_database_has_the_bytes_of_a_time_of_day` | [KB54](KB54-notes-follow-python-unicode.md) |
 | Another unit of durations, by a small factor or with other odds | `test_another_unit_has_the_bytes_of_another_portfolio` | [KB16](KB16-small-unit-factors.md); [the factor of 1.5 with few events](new-few-events-hide-another-unit.md) |
 | Shorter durations with few events or few censored records | `test_young_loans_have_the_bytes_of_a_larger_unit` | [Refusing them](new-few-events-hide-another-unit.md) hit ordinary files |
 | Another unit after 0.2.0 | `test_reader_5_stored_nothing_about_durations_above_the_last_horizon` | [Counting the ended records](new-few-events-hide-another-unit.md) |
 | A new category that is refused as a fill value | `test_fill_value_has_the_bytes_of_a_new_category` | [KB49](KB22-KB49-fill-values-of-categories.md) |
-| `MG7` beside `LN7` after an earlier bundle | The three "... after a released bundle, ..." | [KB13](KB13-first-conversion-misses-changed-keys.md) |
+| `MG7` or `LN7-2` beside `LN7` after an earlier bundle | The four "... after a released bundle, ..." | [KB13](KB13-first-conversion-misses-changed-keys.md) |
 | `2.000` without a decimal mark | `test_grouped_category_has_the_bytes_of_a_decimal_type` | [KB21](KB21-grouped-categories-of-old-models.md) |
 | `2.000` with a model of readers 1 to 3 | `test_model_of_reader_3_reads_an_unknown_grouped_category_as_unknown`, which first compares the two datasets | The same |
 | `2,0` in its later datasets | `test_later_dataset_of_reader_3_keeps_the_list_and_the_number_that_it_trained` | Applying the mark: [KB21](KB21-grouped-categories-of-old-models.md) |
