@@ -226,6 +226,46 @@ def test_quarantined_voters_with_full_disks_hand_over_to_new_machines(
     assert set(list_voters(world)) == set(new_names if has_reserved_space else names)
 
 
+def create_world_with_full_voters(timeout_s=1.0):
+    world = create_world(3, step_count=2000, timeout_s=timeout_s)
+    destroy_machines(world, list(world.workers)[3:])
+    run_until_step(world, 20)
+    world.has_reserved_space = True
+    world.full_disks.update(world.workers)
+    return world
+
+
+@pytest.mark.parametrize("leaving_count", [1, 3])
+@pytest.mark.parametrize(("timeout_s", "join_interval_s"), [(1, 0.5), (1, 3), (1, 10), (0.5, 10)])
+def test_full_voters_hand_over_to_machines_that_join_one_by_one(
+    timeout_s, join_interval_s, leaving_count
+):
+    """With timeout_s=0.5, four quarantines of each voter end before the second machine joins."""
+    world = create_world_with_full_voters(timeout_s)
+    names = list(world.workers)
+    run_for(world, 1)
+    for index in range(1, 4):
+        world.clock.call_later(index * join_interval_s, world.add_machine)
+    terminate_machines(world, leaving_names := names[:leaving_count], notice_s=60)
+    assert set(list_exit_codes(world, leaving_names)) == {0}
+    assert set(names).isdisjoint(list_voters(world))
+
+
+@pytest.mark.parametrize("joiner_count", [0, 1])
+def test_full_voter_without_replacements_keeps_its_disk_and_the_job_resumes(joiner_count):
+    world = create_world_with_full_voters()
+    names = list(world.workers)
+    for _ in range(joiner_count):
+        world.add_machine()
+    run_for(world, 30)  # so that a quarantine outlasts the timeout of a stalled proposal
+    terminate_machines(world, names[:1], notice_s=60)
+    assert list_exit_codes(world, names[:1]) == [6]
+    step = world.published.record.step
+    world.full_disks.clear()
+    run_for(world, 70)
+    assert world.published.record.step > step
+
+
 @pytest.mark.parametrize("is_store_lost", [False, True])
 @pytest.mark.parametrize("absent_index", range(3))
 def test_finished_job_shrinks_to_two_machines_and_resumes_with_any_two(absent_index, is_store_lost):

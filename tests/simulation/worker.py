@@ -296,8 +296,15 @@ class Worker(SupervisedProcess):
         self._disk_free_at_s = ready_at_s + delay_s + self.clock.draw_delay_s()
         self.call_later(self._disk_free_at_s - self.clock.now_s, function, *arguments)
 
+    def _fits_full_disk(self, request):
+        if isinstance(request, protocol.Probe):
+            return True
+        members = request.record.members if isinstance(request, protocol.Commit) else ()
+        is_voter = any(member.disk_id == self.disk.disk_id for member in members)
+        return self._world.has_reserved_space and not is_voter
+
     def _answer_request(self, connection, request, entries):
-        if self.host in self._world.full_disks and not isinstance(request, protocol.Probe):
+        if self.host in self._world.full_disks and not self._fits_full_disk(request):
             connection.send(protocol.DiskFailed("full", is_reply=True))
             return
         self.disk.free_byte_count = self._world.free_byte_counts.get(self.host)

@@ -82,6 +82,7 @@ class World:
         self.stop_generations = set()  # the numbers of those that were started during a stop
         self.meter = None  # a LeaderMeter
         self.cut_links, self.full_disks, self.stalls = set(), set(), {}
+        self.has_reserved_space = False  # on full disks, for records in which they do not vote
         self.create_heartbeat = None  # from a machine name; replaces the workers' own heartbeats
         self.is_store_down = False  # no chunk of a bundle or backup can be read
         self.is_ring_stalled = False  # no step is made, although all links work

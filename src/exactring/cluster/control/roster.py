@@ -38,7 +38,7 @@ MAX_KEPT_USAGE_COUNT = 8
 KINDS_KEPT_FOR_ZONES = "flapping", "slow"
 # During a leave, a former voter with such a quarantine stores records in its reserved space.
 FULL_DISK_REASON_PREFIXES = "its disk failed", "it failed its probation"
-MAX_LEAVE_FINDING_COUNT = 4  # after these, its disk evidently stores no record
+MAX_LEAVE_FINDING_COUNT = 4  # in one quarantine; after these, its disk evidently stores no record
 DISK_USAGE_COUNT = 8  # kept for each machine; a voter reports two for each record
 
 
@@ -379,6 +379,8 @@ class Roster:
         machine = self.machines.get(finding.machine.name)
         if (counts := self._leave_finding_counts) is not None:
             is_full = finding.reason.startswith(FULL_DISK_REASON_PREFIXES)
+            if self.policy.find_quarantine(finding.machine) is None:
+                counts[finding.machine] = 0  # it has failed as a voter, without its reserved space
             counts[finding.machine] += 1 if is_full else MAX_LEAVE_FINDING_COUNT
 
         def take_spare() -> bool:

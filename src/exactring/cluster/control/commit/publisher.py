@@ -264,6 +264,7 @@ class Publisher:
         adopted = self._list_adopted_memberships(history.record) if self._proposal else []
         memberships = history.record.members, *history.record.predecessors, *adopted
         recipients = self._find_usable(tuple(m for members in memberships for m in members))
+        recipients = [machine for machine in recipients if not self._lacks_space_to_vote(machine)]
         self._update_machines(recipients, history.record)
         if self._proposal and self._is_stored(history.record, recipients, adopted):
             self.check_record()
@@ -324,6 +325,13 @@ class Publisher:
         """Return the current voters that can also vote in the next record."""
         voters = self._find_usable(self._list_current_members())
         return [machine for machine in voters if not self._roster.needs_reserved_space(machine)]
+
+    def _lacks_space_to_vote(self, machine: Machine) -> bool:
+        """Return whether the proposal names machine, so that its reserved space cannot store it."""
+        if not (self._proposal and self._roster.needs_reserved_space(machine)):
+            return False
+        record = self._proposal.record
+        return machine.id in record.members and not _has_stored(machine, record)
 
     def _list_candidates(self) -> list[Machine]:
         """Return the usable machines by name; if there is only one, with the excluded voters."""
