@@ -14,6 +14,7 @@ import pytest
 from exactring import api
 from exactring.errors import ExactringError, InputError
 from exactring.object_store import parse_path
+from exactring.object_store.operations import copy_object
 from exactring.scoring import prediction_objects, prediction_parts
 from tests.support.audit.rebuild import build_bundle
 from tests.support.object_store.remote_tasks import SCHEDULER, deny_deletions, use_thread_cluster
@@ -73,7 +74,7 @@ def is_output_change(request):
     return request.kind in ("PUT", "DELETE") and "/scores.parquet/" in request.key
 
 
-@pytest.mark.parametrize("delayed_index", range(8))
+@pytest.mark.parametrize("delayed_index", range(10))
 @pytest.mark.parametrize("stops_second", [False, True])
 def test_delayed_request_leaves_a_complete_or_refused_output(
     server, root, write_scores, delayed_index, stops_second
@@ -110,7 +111,7 @@ def test_delayed_request_leaves_a_complete_or_refused_output(
     assert all(keys in (None, *expected, *results) for keys in observed)
 
 
-@pytest.mark.parametrize("failed_index", range(7))
+@pytest.mark.parametrize("failed_index", range(9))
 def test_repetition_completes_an_interrupted_replacement(server, root, write_scores, failed_index):
     earlier, counter = write_scores(output := root / "scores.parquet", 0), itertools.count()
     server.inject_fault = lambda request: (
@@ -124,6 +125,81 @@ def test_repetition_completes_an_interrupted_replacement(server, root, write_sco
     server.reset_faults()
     assert write_scores(output, 1) == read_keys(server, output)
     assert {path.parent for path in root.rglob("*") if path.is_file()} == {output}
+
+
+def interrupt_at_copy(server, write_output, copies_rows):
+    """The command loses the store at a copy, which is deferred. Returns its source's key and bytes.
+
+    That is the first copy of a part's rows, or without copies_rows, the first of any object.
+    """
+    send_copy, sources = prediction_objects.copy_object, []
+
+    def defer_copy(source, target, *arguments):
+        if not sources and not (copies_rows and "/." in source.name.key.partition(".partial")[2]):
+            sources.append((source.name.key, server.read_object(source.name.key)))
+            faults = iter(["defer_request"])
+            server.inject_fault = lambda _: next(faults, "drop_request")
+        return send_copy(source, target, *arguments)
+
+    with pytest.MonkeyPatch.context() as patch, pytest.raises(ExactringError):
+        patch.setattr(prediction_objects, "_REQUEST_THREAD_COUNT", 1)
+        patch.setattr(prediction_objects, "copy_object", defer_copy)
+        write_output()
+    server.reset_faults()
+    return sources[0]
+
+
+@pytest.mark.parametrize("allows_deletions", [True, False])
+def test_copy_that_outlasts_the_next_command_adds_no_rows(
+    server, root, write_scores, allows_deletions
+):
+    """The store has read the source before its deletion, and writes the target only now."""
+    output = root / "scores.parquet"
+    server.inject_fault = (lambda _: None) if allows_deletions else deny_deletions
+    source = interrupt_at_copy(server, lambda: write_scores(output, 0), copies_rows=True)
+    expected = write_scores(output, 1)
+    server.write_object(*source)
+    assert server.send_deferred_requests() == 1
+    assert read_keys(server, output) == expected
+
+
+@pytest.mark.parametrize("has_conditions", [True, False])
+@pytest.mark.parametrize("copies_rows", [True, False])
+def test_copy_that_arrives_at_the_end_of_a_resumed_commit_changes_nothing(
+    server, root, write_scores, tmp_path, monkeypatch, copies_rows, has_conditions
+):
+    """A resumed command has the sources of the interrupted one."""
+
+    def send_copy(request):
+        if request.kind == "DELETE" and request.key.endswith("incomplete.parquet"):
+            counts.append(server.send_deferred_requests())
+
+    monkeypatch.setattr("tempfile.gettempdir", lambda: str(tmp_path))
+    monkeypatch.setattr("exactring.engines.task_runner.is_checkpoint_due", lambda *_: True)
+    if not has_conditions:  # as in a store that ignores them
+        monkeypatch.setattr(
+            prediction_objects, "copy_object", lambda a, b, _: copy_object(a, b, {})
+        )
+    output, counts = root / "scores.parquet", []
+    interrupt_at_copy(server, lambda: write_scores(output, 0), copies_rows)
+    server.inject_fault = send_copy
+    assert write_scores(output, 0) == read_keys(server, output)
+    assert sum(counts) == 1
+
+
+@pytest.mark.parametrize("fault", ["drop_response", (501, "NotImplemented")])
+@pytest.mark.parametrize("copy_index", range(2))
+def test_conditional_copy_may_lose_its_response_or_be_unsupported(
+    server, root, write_scores, fault, copy_index
+):
+    output, counter = root / "scores.parquet", itertools.count()
+    server.inject_fault = lambda x: (
+        fault
+        if x.kind == "PUT" and "/part-00001" in x.key and next(counter) == copy_index
+        else None
+    )
+    assert write_scores(output, 0) == read_keys(server, output)
+    assert next(counter) > copy_index
 
 
 def test_repetition_changes_no_object(server, root, write_scores):
@@ -143,7 +219,7 @@ def test_new_output_needs_no_deletion(server, root, write_scores):
 
     server.inject_fault = apply_policy
     expected = write_scores(output, 0)
-    assert observed == [[], *[None] * (FILE_COUNT + 1)]
+    assert observed == [[], *[None] * (2 * FILE_COUNT + 1)]
     assert write_scores(output, 0) == expected
     with pytest.raises(InputError, match="needs s3:DeleteObject"):
         write_scores(output, 1)
@@ -202,11 +278,13 @@ def test_command_without_a_scheduler_during_a_commit_leaves_its_output(
 def test_part_above_the_limit_of_one_copy_is_copied_in_parts(
     server, root, write_scores, monkeypatch
 ):
+    def limit_copy(request):
+        """The first request for a part copies its placeholder."""
+        is_copy = request.kind == "PUT" and "/part-" in request.key
+        return (400, "InvalidRequest") if is_copy and server.requests.count(request) > 1 else None
+
     monkeypatch.setattr("exactring.object_store.operations.MAX_COPY_BYTES", 800, raising=False)
-    output = root / "scores.parquet"
-    server.inject_fault = lambda request: (
-        (400, "InvalidRequest") if request.kind == "PUT" and "/part-" in request.key else None
-    )
+    output, server.inject_fault = root / "scores.parquet", limit_copy
     assert write_scores(output, 0) == read_keys(server, output)
 
 

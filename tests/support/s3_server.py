@@ -84,10 +84,12 @@ class _ProxyHandler(BaseHTTPRequestHandler):
         if isinstance(fault, bytes):
             headers = {"Content-Type": "application/json", "Content-Length": len(fault)}
             return self._send_response(200, headers, fault)
+        headers = {name: value for name, value in self.headers.items() if name != "Expect"}
         if fault == "empty_response":  # the connection closes after headers without a length
             self._send_response(200, {"Connection": "close"}, b"")
+        elif fault == "defer_request":
+            server.deferred_requests.append((self.command, self.path, body, headers))
         elif fault != "drop_request":
-            headers = {name: value for name, value in self.headers.items() if name != "Expect"}
             self._upstream.request(self.command, self.path, body, headers)
             response = self._upstream.getresponse()
             content, headers = response.read(), dict(response.getheaders())
@@ -123,6 +125,7 @@ class S3Server:
 
     def __init__(self, directory, proxy_host="127.0.0.1"):
         self._directory, self._proxy_host = directory, proxy_host
+        self.deferred_requests = []
         self.reset_faults()
 
     def reset_faults(self):
@@ -130,8 +133,8 @@ class S3Server:
         self.throttle_interval = 0  # each request with a multiple of this number gets SlowDown
         self.allowed_prefix = ""  # as in a policy: other keys and listings are denied
         # From a Request to None, (HTTP status, error code), "drop_request", "drop_response",
-        # "truncate_body", "empty_response", "maintenance_page", the bytes of a gateway's JSON
-        # page, or a function that alters the response's body.
+        # "defer_request", "truncate_body", "empty_response", "maintenance_page", the bytes of a
+        # gateway's JSON page, or a function that alters the response's body.
         self.inject_fault = lambda request: None
         self.requests = []
 
@@ -144,6 +147,15 @@ class S3Server:
         if not request.key.startswith(self.allowed_prefix):
             return 403, "AccessDenied"
         return self.inject_fault(request)
+
+    def send_deferred_requests(self):
+        """Forward the requests of "defer_request", which got no response. Returns their count."""
+        requests, self.deferred_requests = self.deferred_requests, []
+        for request in requests:
+            with closing(HTTPConnection("127.0.0.1", self.s3_port, timeout=60)) as upstream:
+                upstream.request(*request)
+                upstream.getresponse().read()
+        return len(requests)
 
     def count_read_bytes(self, file_name):
         """A request for one byte is a probe of the store, and no download."""

@@ -20,6 +20,7 @@ from exactring.object_store.client import (
     RequestLimits,
     RequestRefusedError,
     StoreUnavailableError,
+    UnsupportedRequestError,
     build_missing_error,
     get_transfer_errors,
     open_client,
@@ -277,31 +278,34 @@ def write_object(
         client.put_object(Bucket=name.bucket, Key=name.key, Body=content, **(conditions or {}))
 
 
-def copy_object(source: ObjectVersion, target: ObjectName) -> bool:
-    """Copy inside the store, in parts if one request may not.
+def copy_object(source: ObjectVersion, target: ObjectName, conditions: dict[str, str]) -> bool:
+    """Copy inside the store, in parts if one request may not. conditions are those on target.
 
     Return whether no earlier attempt can still be under way.
     """
-    from boto3.s3.transfer import TransferConfig
+    from boto3.s3.transfer import TransferConfig, create_transfer_manager
 
     with open_client(str(target), WRITE_LIMITS) as client:
         origin = {"Bucket": source.name.bucket, "Key": source.name.key}
         if source.st_size <= MAX_COPY_BYTES:
-            response = client.copy_object(Bucket=target.bucket, Key=target.key, CopySource=origin)
-            return _is_only_attempt(response)
+            fields = {"Bucket": target.bucket, "Key": target.key, **conditions}
+            return _is_only_attempt(client.copy_object(**fields, CopySource=origin))
         config = TransferConfig(
             multipart_threshold=MAX_COPY_BYTES,
             multipart_chunksize=MAX_COPY_BYTES // 8,
+            preferred_transfer_client="classic",
             use_threads=False,
         )
-        client.copy(origin, target.bucket, target.key, Config=config)
+        with create_transfer_manager(_ConditionalClient(client, conditions), config) as manager:
+            manager.copy(origin, target.bucket, target.key).result()
         return False
 
 
 def is_first_attempt_refused(error: Exception) -> bool:
     """Return whether the request that raised error has certainly had no effect."""
     response = getattr(error.__cause__, "response", {})
-    return isinstance(error, RequestRefusedError) and _is_only_attempt(response)
+    refusals = RequestRefusedError | PreconditionError | UnsupportedRequestError
+    return isinstance(error, refusals) and _is_only_attempt(response)
 
 
 def _is_only_attempt(response: dict[str, Any]) -> bool:

@@ -3,6 +3,9 @@
 A commit has its own writer ID, which is in the name of its marker and of its parts. So a delayed
 deletion removes nothing of a later commit. The marker is no Parquet file, and readers refuse the
 directory while it has one (journal/bugs/10.15-second-predict-destroys-output.md).
+
+A copy only replaces a placeholder with its part's name. So the deletion of that name also ends a
+copy that is under way (journal/bugs/late-copy-adds-rows.md).
 """
 
 import hashlib
@@ -18,7 +21,13 @@ from exactring.object_store.client import (
     RequestRefusedError,
     UnsupportedRequestError,
 )
-from exactring.object_store.operations import copy_object, is_first_attempt_refused, write_object
+from exactring.object_store.operations import (
+    ObjectVersion,
+    copy_object,
+    is_first_attempt_refused,
+    read_version,
+    write_object,
+)
 from exactring.object_store.temporary_objects import (
     discard_directories,
     is_deletion_allowed,
@@ -31,6 +40,7 @@ INCOMPLETE_NAME = "incomplete.parquet"  # the end of a marker's name
 _MARKER_NAME = re.compile(rf"(0[0-9a-f]{{15}})-{re.escape(INCOMPLETE_NAME)}")
 _MARKER_CONTENT = b"`exactring predict` has not finished; run it again\n"
 _PLACEHOLDER_NAME = f"part-00000-{'0' * 16}.parquet"
+_PLACEHOLDER_SOURCE_NAME = ".placeholder"  # beside the sources
 _REQUEST_THREAD_COUNT = 32
 
 
@@ -54,7 +64,9 @@ def commit_objects(
         and not output.is_nonempty_object()
     ):
         _discard_other_sources(directory, output)
-    elif is_deletion_allowed(output):
+        return
+    (directory / _PLACEHOLDER_SOURCE_NAME).write_bytes(_MARKER_CONTENT)
+    if is_deletion_allowed(output):
         _replace_objects(sources, output)
     else:
         _create_objects(sources, output, empty_part)
@@ -82,7 +94,8 @@ def _replace_objects(sources: Sequence[S3Path], output: S3Path) -> None:
             discard_directories(directory)
         if is_overtaken or not _has_sources(sources):
             raise build_conflict_error(output)
-        for name in {*map(_read_directory_name, markers)} - {"", directory.name}:
+        directory_names = {*map(_read_directory_name, markers)}
+        for name in directory_names - {"", directory.name}:
             discard_directories(directory.parent / name)
         replaced = {*_split_markers(_list_objects(output))[1]}
         _copy_objects(sources, targets, uncertain_targets)
@@ -99,9 +112,7 @@ def _replace_objects(sources: Sequence[S3Path], output: S3Path) -> None:
             raise
         raise build_conflict_error(output) from None
     _discard_other_sources(directory, output)
-    writers = {path.name.partition("-")[0] for path in markers}
-    replaced |= {path for path in listed if path.stem.rpartition("-")[2] in writers}
-    _delete_objects(replaced)
+    _delete_objects(replaced | _select_marked_parts(listed, markers))
     if output.is_nonempty_object():
         output.unlink()
         if output.is_nonempty_object():  # SeaweedFS keeps it while its name is a prefix of others
@@ -111,6 +122,9 @@ def _replace_objects(sources: Sequence[S3Path], output: S3Path) -> None:
                 raise build_conflict_error(output)
             _replace_objects(sources, output)
             return
+    if directory.name in directory_names:  # a resumed command; its earlier copies still had sources
+        discard_directories(directory)
+        _delete_objects(_select_marked_parts(_list_objects(output), markers))
     _delete_objects(markers)
     marker.unlink()
 
@@ -167,6 +181,11 @@ def _list_writers(paths: Iterable[S3Path]) -> list[str]:
     return [match[1] for path in paths if (match := _MARKER_NAME.fullmatch(path.name))]
 
 
+def _select_marked_parts(paths: Iterable[S3Path], markers: Iterable[S3Path]) -> set[S3Path]:
+    writers = {path.name.partition("-")[0] for path in markers}
+    return {path for path in paths if path.stem.rpartition("-")[2] in writers}
+
+
 def _read_directory_name(marker: S3Path) -> str:
     """Return where the marker's command has its sources, or "" if that command has ended."""
     try:
@@ -177,7 +196,8 @@ def _read_directory_name(marker: S3Path) -> str:
 
 
 def _has_sources(sources: Sequence[S3Path]) -> bool:
-    return {*sources} <= {*list_temporary_objects(sources[0].parent)}
+    directory = sources[0].parent
+    return {*sources, directory / _PLACEHOLDER_SOURCE_NAME} <= {*list_temporary_objects(directory)}
 
 
 def _check_targets(
@@ -194,17 +214,37 @@ def _copy_objects(
     sources: Sequence[S3Path], targets: Sequence[S3Path], uncertain_targets: set[S3Path]
 ) -> None:
     """uncertain_targets receives those for which a request without a response may still end."""
+    output = targets[0].parent
 
-    def copy_part(source: S3Path, target: S3Path) -> None:
-        uncertain_targets.add(target)
+    def read_existing_version(path: S3Path) -> ObjectVersion:
+        if (version := read_version(path.object_name)) is None:
+            raise build_conflict_error(output)
+        return version
+
+    def send_copy(source: ObjectVersion, target: S3Path, conditions: dict[str, str]) -> None:
         try:
-            if copy_object(source.stat(), target.object_name):
-                uncertain_targets.remove(target)
+            if not copy_object(source, target.object_name, conditions):
+                uncertain_targets.add(target)
         except ExactringError as error:
-            if is_first_attempt_refused(error):
-                uncertain_targets.remove(target)
+            if not is_first_attempt_refused(error):
+                uncertain_targets.add(target)
             raise
 
+    def replace_version(source: ObjectVersion, target: S3Path, old: ObjectVersion | None) -> None:
+        conditions = {"IfMatch": f'"{old.etag}"'} if old else {"IfNoneMatch": "*"}
+        try:
+            send_copy(source, target, conditions if old is None or old.etag else {})
+        except (PreconditionError, UnsupportedRequestError):
+            # Else an earlier attempt has succeeded, or a later commit has deleted target.
+            if read_version(target.object_name) == old:  # the store cannot evaluate conditions
+                send_copy(source, target, {})
+
+    def copy_part(source: S3Path, target: S3Path) -> None:
+        if (version := read_version(target.object_name)) is None:
+            replace_version(placeholder, target, None)
+        replace_version(source.stat(), target, version or read_existing_version(target))
+
+    placeholder = read_existing_version(sources[0].parent / _PLACEHOLDER_SOURCE_NAME)
     with ThreadExecutor(_REQUEST_THREAD_COUNT, "copy") as executor:
         list(executor.map(copy_part, sources, targets))
 
