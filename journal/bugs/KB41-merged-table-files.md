@@ -23,7 +23,7 @@ We first claimed that the hashes cannot give an order. The independent test of t
 And it found that a file which a `delete` split at the target size gave exit code 2. Such a source now gets an item in the pairing for each part (`split_files.py`).
 
 **What stays open** is a lost order of pieces that are shorter than two ranges, which is 1/64 to 1/32 of the records, and whose bounds overlap or are unknown. A range can then only be tested with all its pieces at once.
-For two or three pieces a search would still be feasible, and was not built; it would move the limit by a small factor. The brief's table has 2,048 batches in a range. Also open, and not tried: a commit that both splits and merges; a split by an overwrite and a later append, which looks like too few rows and gives exit code 4; appended rows in a merged file of Iceberg, or whose commit has expired.
+For two or three pieces a search would still be feasible, and was not built; it would move the limit by a small factor. The brief's table has 2,048 batches in a range. Also open are appended rows in a merged file of Iceberg, or whose commit has expired: nothing has their count or position. Splits beside merges got [their own fix](KB41-split-and-merged-files.md).
 For reordered rows **no fix exists**. The order determines the dataset hash and the weights.
 `test_a_vacuumed_table_does_not_record_the_earlier_order_of_its_rows` builds two tables with one pair of rows swapped. After an overwrite and a vacuum, their data files have equal bytes and their logs equal sizes and statistics, and their datasets have different hashes.
 So the order could only come from the bundle. That has, by design, nothing for a single record: at most 128 SHA-256 digests for a column, each of at least 512 records, which can test an order of those rows and cannot give one.

@@ -2,17 +2,21 @@
 
 import json
 from contextlib import nullcontext
+from itertools import accumulate, pairwise
+from pathlib import Path
 
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from deltalake import DeltaTable, WriterProperties, write_deltalake
+from pyiceberg.expressions import AlwaysTrue
 
 from exactring.audit.rebuild import rebuild_dataset
 from exactring.datasets.manifest import MANIFEST_NAME
 from exactring.datasets.stored_lineage import read_dataset_lineage
 from exactring.errors import InputError, MismatchError
+from exactring.ingest.rebuild.pairing import MAX_PAIRING_COUNT
 from tests.support.audit.rebuild import JOB, ROW_COUNT, build_bundle, build_rows
 from tests.support.bundles import train_and_export
 from tests.support.exclusions import exclude_values
@@ -54,6 +58,24 @@ def test_compacted_partitions_give_the_dataset(tmp_path, is_erased):
     append_parts(root, parts[12:], partition_by=["region"])
     result = rebuild_dataset(bundle, root, tmp_path / "rebuilt", snapshot=vacuum_table(root))
     assert len(result.unmatched_sources) == 24
+
+
+def test_a_later_file_within_the_bounds_of_a_source_does_not_hide_it(tmp_path):
+    """The appended file has the count of rows of each source, and precedes the merged file."""
+    parts = [
+        pa.table({"income": [x, 900 + x], "note": ["none"] * 2, "default": [0, 1]})
+        for x in range(MAX_PAIRING_COUNT + 1)
+    ]
+    append_parts(root := tmp_path / "loans", parts)
+    bundle = build_bundle(tmp_path, root, excluded_rows=[(0, 1)])
+    write_deltalake(root, pa.concat_tables(parts).combine_chunks(), mode="overwrite")
+    append_parts(root, [parts[0].set_column(0, "income", [[500, 501]])])
+    path = root / list_delta_actions(root, "add")[-1]["path"]
+    path.rename(root / "a.parquet")
+    commit = root / f"_delta_log/{len(parts) + 1:020}.json"
+    commit.write_text(commit.read_text().replace(path.name, "a.parquet"))
+    result = rebuild_snapshot(tmp_path, bundle, vacuum_table(root))
+    assert result.warnings[-1].startswith("1 files of this snapshot")
 
 
 def test_interleaved_batches_give_a_dataset_whose_own_bundle_rebuilds(tmp_path):
@@ -118,29 +140,129 @@ def test_a_file_may_be_split(tmp_path, change):
         assert len(result.unmatched_sources) == 1
 
 
-@pytest.mark.xfail(strict=True, raises=InputError, reason="a part may only be a whole file")
-def test_one_commit_may_split_and_merge_files(tmp_path):
-    table = create_iceberg_table(root := tmp_path / "loans", build_rows(0).schema)
-    for number in range(2):
-        table.append(build_rows(number))
-    bundle = build_bundle(tmp_path, root, **ERASURE)
-    sources = read_dataset_lineage(tmp_path / "dataset").sources
-    rows = pa.concat_tables(pq.read_table(item.name) for item in sources).combine_chunks()
+def overwrite_in_parts(table, rows, row_counts):
+    """Replace the table's files in one commit, with numbered files. Returns the snapshot."""
+    directory, paths = Path(table.location().removeprefix("file://"), "data"), []
+    for index, (start, stop) in enumerate(pairwise([*accumulate(row_counts, initial=0), None])):
+        paths.append(str(directory / f"00000-{index}-rewritten.parquet"))
+        pq.write_table(rows[start:stop], paths[-1])
+    with table.transaction() as transaction:
+        transaction.delete(AlwaysTrue())
+        transaction.add_files(paths)
+    return table.current_snapshot().snapshot_id
+
+
+def create_iceberg_bundle(directory, parts, **options):
+    """Return the table, the bundle, and the rows of each file in the recorded order."""
+    table = create_iceberg_table(root := directory / "loans", parts[0].schema)
+    for rows in parts:
+        table.append(rows)
+    bundle = build_bundle(directory, root, **options)
+    sources = read_dataset_lineage(directory / "dataset").sources
+    return table, bundle, [pq.read_table(item.name).cast(parts[0].schema) for item in sources]
+
+
+def rebuild_snapshot(directory, bundle, snapshot):
+    return rebuild_dataset(bundle, directory / "loans", directory / "rebuilt", snapshot=snapshot)
+
+
+@pytest.mark.parametrize("change", ["none", "erasure", "edit"])
+def test_one_commit_may_split_and_merge_files(tmp_path, change):
+    table, bundle, parts = create_iceberg_bundle(tmp_path, [*map(build_rows, range(2))], **ERASURE)
+    rows = pa.concat_tables(parts)
+    rows = rows if change == "none" else remove_erased_rows(rows)
+    if change == "edit":
+        rows = rows.set_column(2, "note", [[*rows["note"].to_pylist()[:-1], "edited"]])
     size = str(rows.nbytes * 3 // 4)
     table.transaction().set_properties({"write.target-file-size-bytes": size}).commit_transaction()
-    table.overwrite(rows)
-    rebuild_dataset(
-        bundle, root, tmp_path / "rebuilt", snapshot=table.current_snapshot().snapshot_id
+    table.overwrite(rows.combine_chunks())
+    assert len([*table.scan().plan_files()]) > 1
+    with pytest.raises((InputError, MismatchError)) if change == "edit" else nullcontext():
+        result = rebuild_snapshot(tmp_path, bundle, table.current_snapshot().snapshot_id)
+        assert len(result.unmatched_sources) == 2
+
+
+def test_cell_hashes_order_the_files_that_one_commit_splits_and_merges(tmp_path):
+    """One source is in three files, and an erased record was the first row of one of them."""
+    parts = [build_random_rows(seed, 3000) for seed in range(7)]
+    keys = [rows["id"][index].as_py() for rows in parts for index in (5, 1501)]
+    exclusions = [exclude_values("id", *keys)]
+    table, bundle, _ = create_iceberg_bundle(
+        tmp_path, parts, keys=["id"], excluded_filters=exclusions
     )
+    rows = pa.concat_tables(parts[index * 2 % 7] for index in range(7))
+    rows = rows.filter([x not in keys for x in rows["id"].to_pylist()])
+    snapshot = overwrite_in_parts(table, rows, [2998 + 1500, 1000, 6000, 5000])
+    assert len(rebuild_snapshot(tmp_path, bundle, snapshot).unmatched_sources) == 7
 
 
-@pytest.mark.xfail(strict=True, raises=MismatchError, reason="the log shows a file that lost rows")
-def test_a_second_commit_may_append_the_rest_of_a_rewritten_file(tmp_path):
+@pytest.mark.parametrize(("start", "cut"), [(1, 30), (0, 30), (0, 39)])
+def test_a_second_commit_may_append_the_rest_of_a_rewritten_file(tmp_path, start, cut):
+    """With cut 39, the rewritten file has as many rows as after an erasure."""
+    write_deltalake(root := tmp_path / "loans", rows := build_rows(0))
+    bundle = build_bundle(tmp_path, root, excluded_rows=[(0, 1)])
+    write_deltalake(root, rows[start:cut], mode="overwrite")
+    append_parts(root, [build_rows(1), rows[cut:], build_rows(2)[:25]])
+    result = rebuild_snapshot(tmp_path, bundle, vacuum_table(root))
+    assert len(result.unmatched_sources) == 1
+    assert any(item.startswith("2 files of this snapshot") for item in result.warnings)
+
+
+def test_a_table_may_be_emptied_and_loaded_again(tmp_path):
+    append_parts(root := tmp_path / "loans", parts := [build_rows(x) for x in range(4)])
+    bundle = build_bundle(tmp_path, root, **ERASURE)
+    DeltaTable(root).delete()
+    append_parts(root, [remove_erased_rows(pa.concat_tables(parts[i::2])) for i in range(2)])
+    assert len(rebuild_snapshot(tmp_path, bundle, vacuum_table(root)).unmatched_sources) == 4
+
+
+@pytest.mark.parametrize("change", ["edit", "new rows"])
+def test_other_rows_in_place_of_the_rest_of_a_rewritten_file_are_a_mismatch(tmp_path, change):
     write_deltalake(root := tmp_path / "loans", rows := build_rows(0))
     bundle = build_bundle(tmp_path, root, excluded_rows=[(0, 1)])
     write_deltalake(root, rows[1:30], mode="overwrite")
-    write_deltalake(root, rows[30:], mode="append")
-    rebuild_dataset(bundle, root, tmp_path / "rebuilt", snapshot=2)
+    edited = rows[30:].set_column(2, "note", [["none"] * 9 + ["edited"]])
+    append_parts(root, [edited if change == "edit" else build_rows(1)[:10], build_rows(2)])
+    with pytest.raises(MismatchError, match="has 29 rows"):
+        rebuild_snapshot(tmp_path, bundle, vacuum_table(root))
+
+
+@pytest.mark.xfail(strict=True, raises=MismatchError, reason="the log shows a file that lost rows")
+def test_a_second_commit_may_append_the_rest_of_a_rewritten_file_among_new_rows(tmp_path):
+    write_deltalake(root := tmp_path / "loans", rows := build_rows(0))
+    bundle = build_bundle(tmp_path, root, excluded_rows=[(0, 1)])
+    write_deltalake(root, rows[1:30], mode="overwrite")
+    append_parts(root, [pa.concat_tables([build_rows(1), rows[30:], build_rows(2)])])
+    rebuild_snapshot(tmp_path, bundle, vacuum_table(root))
+
+
+@pytest.mark.xfail(strict=True, raises=InputError, reason="only counts of rows locate a file")
+@pytest.mark.parametrize("change", ["order", "append"])
+def test_iceberg_may_merge_five_small_files_in_any_order_or_with_new_rows(tmp_path, change):
+    table, bundle, parts = create_iceberg_bundle(tmp_path, [*map(build_rows, range(5))], **ERASURE)
+    if change == "append":
+        table.append(build_rows(5)[:7])
+    rows = pa.concat_tables(parts[::-1] if change == "order" else [*parts, build_rows(5)[:7]])
+    table.overwrite(rows)
+    rebuild_snapshot(tmp_path, bundle, table.current_snapshot().snapshot_id)
+
+
+@pytest.mark.xfail(strict=True, raises=InputError, reason="no batch contains a hashed range")
+def test_a_dataset_of_over_524288_records_may_have_interleaved_batches(tmp_path):
+    parts = [build_random_rows(seed, 270_000) for seed in range(2)]
+    append_parts(root := tmp_path / "loans", parts)
+    bundle = build_bundle(tmp_path, root, keys=["id"], excluded_rows=[(0, 1)])
+    rows = pa.concat_tables(x[i : i + 8192] for i in range(0, 270_000, 8192) for x in parts)
+    write_deltalake(root, rows.combine_chunks(), mode="overwrite")
+    rebuild_snapshot(tmp_path, bundle, vacuum_table(root))
+
+
+@pytest.mark.xfail(strict=True, raises=InputError, reason="ignored columns have no cell hashes")
+def test_a_dataset_with_ignored_columns_and_no_exclusion_may_be_merged(tmp_path):
+    append_parts(root := tmp_path / "loans", [build_rows(0), build_rows(1)])
+    bundle = build_bundle(tmp_path, root)
+    DeltaTable(root).optimize.compact()
+    rebuild_snapshot(tmp_path, bundle, vacuum_table(root))
 
 
 def build_random_rows(seed, row_count):

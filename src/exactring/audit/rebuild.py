@@ -28,7 +28,6 @@ from exactring.ingest.rebuild.pairing import (
     SourceMatcher,
     guess_pairing,
 )
-from exactring.ingest.rebuild.split_files import list_split_pairings
 from exactring.ingest.rebuild.verifier import RebuildVerifier, list_attempts
 from exactring.ingest.sources.listing import Inputs, Source, parse_snapshot_id
 from exactring.ingest.sources.worker_paths import locate_sources
@@ -105,15 +104,12 @@ def rebuild_dataset(
             0 if result.has_dataset_hash or (is_later and is_reordered is False) else len(messages)
         )
         messages.insert(index, _describe_failure(lineage, edited, result.error))
-    unmerged, merged_files = matcher.find_merged_files() if is_later else ([], [])
+    unmerged, merged_files = matcher.find_merged_files(allows_moves=True) if is_later else ([], [])
     if merged_files:  # a wrong guess of their rows shows no edit, so only a success counts
         from exactring.ingest.rebuild.merged_files import list_merged_pairings  # it needs pyroaring
 
         history = read_table_history(merged_files[0].source, lineage.snapshots)
-        guesses = itertools.chain(
-            list_merged_pairings(claims, unmerged, merged_files, history),
-            ((x, 0) for x in list_split_pairings(excluded, unmerged, merged_files)),
-        )
+        guesses = list_merged_pairings(claims, unmerged, merged_files, history)
         untried = (item for item in guesses if item[0] not in tried)
         for guess, unread_count in itertools.islice(untried, MAX_PAIRING_COUNT):
             result = _try_pairing(claims, guess, files, output_directory, worker_count, scheduler)
@@ -132,7 +128,8 @@ def rebuild_dataset(
             f"and the first {MAX_PAIRING_COUNT} fail; name only the partitions of the dataset. "
             f"The first: {messages[0]}"
         )
-    if is_later and all(reorderings) and (reorderings or merged_files):
+    # If the table's history shows that a file lost included rows, other new files are no excuse.
+    if is_later and all(reorderings) and (reorderings or matcher.find_merged_files(False)[1]):
         raise InputError(
             f"snapshot {snapshot} has rewritten source files, and may have merged or reordered "
             "their rows, so it can neither give the dataset nor show an edit; restore the "

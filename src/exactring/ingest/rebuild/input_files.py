@@ -17,7 +17,7 @@ from exactring.object_store import parse_path
 
 class TableHistory(NamedTuple):
     statistics: dict[str, FileStatistics]  # of the recorded snapshot, by file name
-    appended_row_counts: list[int]  # by file that was appended since then
+    appended_row_counts: dict[str, int]  # by the path of each file that was appended since then
 
 
 def list_input_files(
@@ -91,12 +91,12 @@ def read_table_history(source: Source, recorded: Sequence[TableSnapshot]) -> Tab
     assert source.snapshot_file is not None
     snapshot = source.snapshot_file.snapshot
     if [snapshot.format, *(item.format for item in recorded)] != ["delta", "delta"]:
-        return TableHistory({}, [])
+        return TableHistory({}, {})
     from exactring.ingest.sources.snapshots import delta  # it needs deltalake
 
     root = parse_path(snapshot.location)
     earlier, later = map(listing.parse_snapshot_id, (recorded[0].snapshot_id, snapshot.snapshot_id))
-    row_counts = delta_log.list_appended_row_counts(root, earlier, later)
+    row_counts = delta_log.read_appended_row_counts(root, earlier, later)
     return TableHistory(delta.read_statistics(root, earlier), row_counts)
 
 

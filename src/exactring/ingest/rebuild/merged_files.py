@@ -23,13 +23,9 @@ from exactring.engines.engine import map_chunks
 from exactring.ingest.options import Dialect, normalize_name
 from exactring.ingest.rebuild.claims import Claims
 from exactring.ingest.rebuild.input_files import TableHistory
-from exactring.ingest.rebuild.pairing import (
-    MergedFile,
-    PairedSource,
-    Pairing,
-    may_share_partition,
-)
+from exactring.ingest.rebuild.pairing import MergedFile, Pairing, may_share_partition
 from exactring.ingest.rebuild.range_probes import RangeProber
+from exactring.ingest.rebuild.split_files import assign_parts, list_split_pairings
 from exactring.ingest.sources.request import ReadRequest
 from exactring.ingest.sources.snapshots.deletions import encode_deletions
 from exactring.ingest.sources.snapshots.reader import read_deleted_rows
@@ -75,6 +71,11 @@ class _SearchState(NamedTuple):
     file_index: int
     offset: int  # the rows before it are placed
     placements: tuple[_Placement, ...]
+    first_file_index: int  # where the rows began that split pieces have continued to this file
+    missing_count: int = 0  # rows of the last placement's piece that this file must continue with
+
+
+_SourceRows = dict[int, dict[int, BitMap64]]  # by record index, and by file index in row order
 
 
 def list_merged_pairings(
@@ -93,12 +94,40 @@ def list_merged_pairings(
     if any(map(prober.find_range, ranges.values())):  # a converted column fails each probe
         batches = _split_batches(claims, ranges, prober)
         attempts[:0] = [(pieces, prober) for pieces in (wholes, batches) if pieces]
-    appended = [_Piece(None, range(count), count) for count in history.appended_row_counts]
+    appended, rewritten_fits = _separate_appended_files(history, files, fits, wholes)
     # A source has lost all its excluded records or none, and mostly the others have done the same.
-    for (pieces, used_prober), erasures in itertools.product(attempts, _ERASURE_CHOICES):
-        search = _Search([*pieces, *appended], files, fits, used_prober, erasures)
-        for rows in search.list_source_rows():
-            yield _build_pairing(pairing, files, rows)
+    searches = [
+        (pieces is wholes, _Search([*pieces, *appended], files, fits, used_prober, erasures))
+        for (pieces, used_prober), erasures in itertools.product(attempts, _ERASURE_CHOICES)
+    ]
+    for _, search in searches:
+        rows = search._replace(fits=rewritten_fits).list_source_rows()
+        yield from (_build_pairing(claims, pairing, files, x) for x in rows)
+    yield from ((x, 0) for x in list_split_pairings(claims.excluded, pairing, files))
+    for search in (x._replace(allows_splits=True) for has_wholes, x in searches if has_wholes):
+        yield from (_build_pairing(claims, pairing, files, x) for x in search.list_source_rows())
+
+
+def _separate_appended_files(
+    history: TableHistory,
+    files: Sequence[MergedFile],
+    fits: Sequence[Mapping[int, _Fit]],
+    sources: Sequence[_Piece],
+) -> tuple[list[_Piece], Sequence[Mapping[int, _Fit]]]:
+    """Return the appended files that were rewritten since, and fits without the remaining ones.
+
+    Those keep their fits if the other files have too few rows for sources.
+    """
+    names = [Path(item.source.name).name for item in files]
+    counts = [(Path(path).name, count) for path, count in history.appended_row_counts.items()]
+    kept_names = {*names} & {name for name, _ in counts}
+    pieces = [_Piece(None, range(n), n) for name, n in counts if name not in kept_names]
+    row_count = sum(
+        x.row_count for x, name in zip(files, names, strict=True) if name not in kept_names
+    )
+    if row_count < sum(item.erased_count for item in sources):
+        return pieces, fits
+    return pieces, [{} if name in kept_names else x for x, name in zip(fits, names, strict=True)]
 
 
 def _split_batches(
@@ -123,20 +152,24 @@ class _Search(NamedTuple):
     fits: Sequence[Mapping[int, _Fit]]  # by file and record index
     prober: RangeProber | None
     erasures: tuple[bool, ...]  # whether a piece may have lost its excluded rows, or kept them
+    allows_splits: bool = False  # whether a piece may go on from the end of one file to another
 
-    def list_source_rows(self) -> Iterator[dict[int, tuple[int, BitMap64]]]:
-        """Search depth first. Yields by record index a file's index and its rows."""
+    def list_source_rows(self) -> Iterator[_SourceRows]:
+        """Search depth first."""
         pieces = dict(enumerate(self.pieces))
         required = {i for i, x in pieces.items() if x.record_index is not None and x.erased_count}
-        stack, step_count = [iter([_SearchState(0, 0, ())])], 0
+        stack, step_count = [iter([_SearchState(0, 0, (), 0)])], 0
         while stack and (step_count := step_count + 1) <= _MAX_SEARCH_STEP_COUNT:
             if (state := next(stack[-1], None)) is None:
                 stack.pop()
+            elif state.missing_count:
+                piece_index = state.placements[-1].piece_index
+                stack.append(self._place_piece(state, piece_index, state.missing_count))
             elif state.offset == 0 and required <= {item.piece_index for item in state.placements}:
-                result: dict[int, tuple[int, BitMap64]] = {}
+                result: _SourceRows = {}
                 for piece_index, file_index, rows in state.placements:
                     if (index := pieces[piece_index].record_index) is not None:
-                        result.setdefault(index, (file_index, BitMap64()))[1].update(rows)
+                        result.setdefault(index, {}).setdefault(file_index, BitMap64()).update(rows)
                 yield result
             elif state.file_index < len(self.files):
                 stack.append(self._list_next_states(state))
@@ -145,7 +178,7 @@ class _Search(NamedTuple):
         return {piece.erased_count if x else len(piece.records) for x in self.erasures} - {0}
 
     def _list_next_states(self, state: _SearchState) -> Iterator[_SearchState]:
-        file_index, offset, placements = state
+        file_index, offset, placements = state[:3]
         row_count, fits = self.files[file_index].row_count, self.fits[file_index]
         placed = {item.piece_index: item.file_index for item in placements}
         candidates = {
@@ -167,27 +200,56 @@ class _Search(NamedTuple):
             ]
             covered = functools.reduce(operator.or_, (item.rows for item in exact), BitMap64())
             if 0 < len(covered) == sum(len(item.rows) for item in exact):
-                yield _SearchState(file_index + 1, 0, (*placements, *exact))
+                yield _start_next_file(state, (*placements, *exact))
         ranges: list[tuple[float, int, int]] = [
-            (fit.count_missing_extremes(offset, offset + size), index, offset + size)
+            (fit.count_missing_extremes(offset, offset + size), index, size)
             for index, fit in sources.items()
             for size in self._list_sizes(candidates[index])
-            if fit.rows.contains_range(offset, offset + size)
-            and (
-                self.prober is None
-                or self.prober.match_rows(file_index, offset, candidates[index].records, size)
-            )
+            if (self.allows_splits or offset + size <= row_count)
+            and fit.rows.contains_range(offset, min(offset + size, row_count))
+            and self._probe_piece(state, candidates[index], size)
         ]
         # An appended file is likelier than a source that lacks an extreme.
         appended = {x.erased_count: i for i, x in candidates.items() if x.record_index is None}
-        ranges += [(0.5, i, offset + n) for n, i in appended.items() if 0 < n <= row_count - offset]
-        for _, index, stop in sorted(ranges):
-            placement = _Placement(index, file_index, _build_range(offset, stop))
-            position = (file_index, stop) if stop < row_count else (file_index + 1, 0)
-            if offset or stop < row_count or index in sources:
-                yield _SearchState(*position, (*placements, placement))
+        ranges += [(0.5, i, n) for n, i in appended.items() if 0 < n <= row_count - offset]
+        for _, index, size in sorted(ranges):
+            if offset or size < row_count or index in sources:
+                yield from self._place_piece(state, index, size)
         if offset == 0:  # the file itself may have been appended
-            yield _SearchState(file_index + 1, 0, placements)
+            yield _start_next_file(state, placements)
+
+    def _probe_piece(self, state: _SearchState, piece: _Piece, size: int) -> bool:
+        """Return False if the size rows from the state's offset on are certainly not piece."""
+        if self.prober is None or (probed := self.prober.find_range(piece.records)) is None:
+            return True
+        remaining_count = self.files[state.file_index].row_count - state.offset
+        if remaining_count < min(size, probed.stop - piece.records.start):
+            return True
+        return self.prober.match_rows(state.file_index, state.offset, piece.records, size)
+
+    def _place_piece(self, state: _SearchState, index: int, size: int) -> Iterator[_SearchState]:
+        """Place the next size rows of a piece. Any unused file may have those that do not fit."""
+        row_count, stop = self.files[state.file_index].row_count, state.offset + size
+        rows = _build_range(state.offset, min(stop, row_count))
+        placements = (*state.placements, _Placement(index, state.file_index, rows))
+        if stop < row_count:
+            yield state._replace(offset=stop, placements=placements, missing_count=0)
+        elif stop == row_count:
+            yield _start_next_file(state, placements)
+        else:
+            used, count = {item.file_index for item in placements}, stop - row_count
+            record_index = self.pieces[index].record_index
+            assert record_index is not None
+            for other in (*range(state.file_index, len(self.files)), *range(state.file_index)):
+                fit = None if other in used else self.fits[other].get(record_index)
+                if fit and fit.rows.contains_range(0, min(count, self.files[other].row_count)):
+                    yield _SearchState(other, 0, placements, state.first_file_index, count)
+
+
+def _start_next_file(state: _SearchState, placements: tuple[_Placement, ...]) -> _SearchState:
+    used = {item.file_index for item in placements}
+    index = next(x for x in itertools.count(state.first_file_index + 1) if x not in used)
+    return _SearchState(index, 0, placements, index)
 
 
 def _build_range(start: int, stop: int) -> BitMap64:
@@ -261,17 +323,18 @@ def _add_fitting_rows(fit: _Fit, table: pa.Table, offset: int, statistics: FileS
 
 
 def _build_pairing(
-    pairing: Pairing, files: Sequence[MergedFile], source_rows: Mapping[int, tuple[int, BitMap64]]
+    claims: Claims, pairing: Pairing, files: Sequence[MergedFile], source_rows: _SourceRows
 ) -> tuple[Pairing, int]:
-    result, unread_counts = [*pairing], dict[int, int]()
-    for index, (file_index, rows) in source_rows.items():
-        source, actual, row_count = files[file_index]
-        unread_counts[file_index] = unread_counts.get(file_index, row_count) - len(rows)
-        if is_merged := len(rows) < row_count:
-            source = dataclasses.replace(source, sha256=actual.sha256)
-            source = _select_rows(source, row_count, rows)
-        result[index] = PairedSource(pairing[index].record, source, False, is_merged)
-    return result, sum(unread_counts.values())
+    parts, unread_counts = dict[int, list[MergedFile]](), dict[int, int]()
+    for index, by_file in source_rows.items():
+        for file_index, rows in by_file.items():
+            source, actual, row_count = files[file_index]
+            unread_counts[file_index] = unread_counts.get(file_index, row_count) - len(rows)
+            if len(rows) < row_count:
+                source = dataclasses.replace(source, sha256=actual.sha256)
+                source = _select_rows(source, row_count, rows)
+            parts.setdefault(index, []).append(MergedFile(source, actual, len(rows)))
+    return assign_parts(claims.excluded, pairing, parts), sum(unread_counts.values())
 
 
 def _select_rows(source: Source, row_count: int, rows: BitMap64) -> Source:

@@ -37,7 +37,7 @@ class MergedFile(NamedTuple):
 
     source: Source
     actual: SourceRecord
-    row_count: int
+    row_count: int  # less than that of actual if source selects some rows
 
 
 Pairing = list[PairedSource]  # in the order of the lineage
@@ -98,12 +98,14 @@ class SourceMatcher:
             if is_edited and (replacements := self._find_edited_files(chosen, unused)):
                 yield self._build_pairing(chosen | replacements)
 
-    def find_merged_files(self) -> tuple[Pairing, list[MergedFile]]:
+    def find_merged_files(self, allows_moves: bool) -> tuple[Pairing, list[MergedFile]]:
         """Pair the records by hash or name. Also return the files that may have the other records.
 
         There are none if no record with included rows is left, or if the files have too few rows.
+        With allows_moves, a rewritten file does not keep its name if rows seem to have moved.
         """
-        names = {Path(item.name).name for item in self._actual}
+        moved_names = self._find_moved_names() if allows_moves else set()
+        names = {Path(item.name).name for item in self._actual} - moved_names
         hashes = {item.sha256 for item in self._actual}
         chosen = {
             index: file_index
@@ -112,7 +114,7 @@ class SourceMatcher:
             if self._records[index].sha256 in hashes
             or Path(self._records[index].name).name in names
         }
-        recorded_names = {Path(item.name).name for item in self._records}
+        recorded_names = {Path(item.name).name for item in self._records} - moved_names
         files = [
             MergedFile(self._files[index], item, item.row_count)
             for index in self._substitutes
@@ -122,6 +124,19 @@ class SourceMatcher:
         pairing = self._build_pairing(chosen)
         absent_count = sum(x.record.included_count or 0 for x in pairing if x.source is None)
         return pairing, files if 0 < absent_count <= sum(x.row_count for x in files) else []
+
+    def _find_moved_names(self) -> set[str]:
+        """Return the rewritten files that lost or gained rows, or whose rest another may have."""
+        records = {Path(item.name).name: item for item in self._records}
+        files = [self._actual[index] for index in self._substitutes]
+        other_counts = {item.row_count for item in files if Path(item.name).name not in records}
+        return {
+            name
+            for item in files
+            if (record := records.get(name := Path(item.name).name))
+            and (missing_count := (record.row_count or 0) - (item.row_count or 0))
+            and (item.row_count != record.included_count or missing_count in other_counts)
+        }
 
     def _find_edited_files(self, chosen: _Choice, unused: list[int]) -> _Choice:
         """Return the files of unused that have the name of a record with an identical file.

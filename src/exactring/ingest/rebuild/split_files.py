@@ -2,7 +2,7 @@
 
 import itertools
 import re
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
 
 import numpy as np
@@ -26,12 +26,20 @@ def list_split_pairings(
     for runs in itertools.islice(choices, _MAX_COMBINATION_COUNT):
         file_indices = [*itertools.chain(*runs)]
         if len(runs) < len(file_indices) == len({*file_indices}):
-            by_record, result, rank = dict(zip(absent, runs, strict=True)), Pairing(), 0
-            for index, item in enumerate(pairing):
-                parts = [files[file_index] for file_index in by_record.get(index, ())]
-                result += _split_record(excluded, item.record, rank, parts) if parts else [item]
-                rank += item.record.included_count or 0
-            yield result
+            parts = ([files[file_index] for file_index in run] for run in runs)
+            yield assign_parts(excluded, pairing, dict(zip(absent, parts, strict=True)))
+
+
+def assign_parts(
+    excluded: ExcludedRecords, pairing: Pairing, parts: Mapping[int, Sequence[MergedFile]]
+) -> Pairing:
+    """parts has, by the index in pairing, the files that have the source's rows, in their order."""
+    result, rank = Pairing(), 0
+    for index, item in enumerate(pairing):
+        files = parts.get(index)
+        result += _split_record(excluded, item.record, rank, files) if files else [item]
+        rank += item.record.included_count or 0
+    return result
 
 
 def _build_writer_key(file: MergedFile) -> tuple[object, ...]:
@@ -59,7 +67,8 @@ def _split_record(
 ) -> Pairing:
     """rank is the count of included records before those of record."""
     if len(parts) == 1:
-        return [PairedSource(record, parts[0].source, False)]
+        source, actual, row_count = parts[0]
+        return [PairedSource(record, source, False, row_count != actual.row_count)]
     first_index, stop_index = record.records or (0, 0)
     *offsets, row_count = itertools.accumulate(part.row_count for part in parts)
     is_erased = row_count < stop_index - first_index

@@ -114,15 +114,18 @@ def find_original_names(root: Path, earlier_version: int, version: int) -> dict[
     return original_names
 
 
-def list_appended_row_counts(root: Path, earlier_version: int, version: int) -> list[int]:
-    """Return those of the files that the later commits added without removing one."""
-    return [
-        json.loads(action["add"].get("stats") or "{}").get("numRecords") or 0
+def read_appended_row_counts(root: Path, earlier_version: int, version: int) -> dict[str, int]:
+    """Return, by path, those of the files that the later commits added without removing one."""
+    return {
+        unquote(action["add"]["path"]): json.loads(action["add"].get("stats") or "{}").get(
+            "numRecords"
+        )
+        or 0
         for actions in _read_later_commits(root, earlier_version, version)
         if not any(action.get("remove") for action in actions)
         for action in actions
         if action.get("add")
-    ]
+    }
 
 
 def _read_later_commits(
