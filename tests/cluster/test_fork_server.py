@@ -1,4 +1,4 @@
-"""Which exits of a starting fork server end the job."""
+"""Which exits of a starting fork server end the job, and when a server is replaced."""
 
 import subprocess
 import sys
@@ -35,3 +35,24 @@ def test_a_death_by_signal_is_not_a_failed_start(
     result = subprocess.run(command, cwd=tmp_path, capture_output=True, text=True, check=False)
     assert result.returncode == is_failure, result.stderr
     assert ("fails at every start" in result.stderr) == is_failure
+
+
+PAUSING_CODE = """
+from exactring.cluster.launch import fork_server
+fork_server.REPLY_TIMEOUT_S = 3600
+server = fork_server.ForkServer("pausing_server", {})
+server.wait_until_ready()
+try:
+    server.fork_worker(b"request")
+except OSError as error:
+    print(error)
+server.stop_process()
+"""
+
+
+def test_paused_server_is_replaced_before_the_reply_timeout(tmp_path):
+    code = "import os, signal\nos.write(0, b'0')\nos.kill(os.getpid(), signal.SIGSTOP)\n"
+    (tmp_path / "pausing_server.py").write_text(code)
+    command = sys.executable, "-c", PAUSING_CODE
+    output = subprocess.check_output(command, cwd=tmp_path, text=True, timeout=60)
+    assert "its fork server has ended" in output

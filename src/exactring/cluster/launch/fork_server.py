@@ -17,6 +17,7 @@ from typing import NoReturn
 
 from exactring.cluster.launch.file_check import compare_files_with_disk
 from exactring.cluster.launch.module_check import ModuleCheck
+from exactring.cluster.machine.paused_workers import PauseMonitor
 from exactring.cluster.processes import (
     FAILURE_EXIT_CODE,
     STOP_SIGNALS,
@@ -29,6 +30,7 @@ from exactring.errors import ExactringError
 
 SERVER_ARGUMENT = "--fork-server"
 REPLY_TIMEOUT_S = 30.0
+PAUSE_CHECK_INTERVAL_S = 1.0
 MAX_FAILED_START_COUNT = 3  # as after the removal of the installation
 MIN_CHECK_INTERVAL_S = 1.0  # between the checks of the modules, each of which takes 40 ms
 _MAX_MESSAGE_BYTES = 1 << 16
@@ -64,11 +66,11 @@ class ForkServer:
                 compare_files_with_disk()
             else:
                 self._count_failed_start()
-        self._socket.settimeout(REPLY_TIMEOUT_S)
+        self._socket.settimeout(PAUSE_CHECK_INTERVAL_S)
         try:
             self._has_open_batch = True
             self._socket.send(request)
-            reply = self._socket.recv(_MAX_MESSAGE_BYTES)
+            reply = self._receive_reply()
         except TimeoutError:
             reply = self.stop_process()
         except ConnectionError:
@@ -111,6 +113,17 @@ class ForkServer:
 
     def close_socket(self) -> None:
         self._socket.close()
+
+    def _receive_reply(self) -> bytes:
+        """Raises TimeoutError, early for a paused server: the launcher supervises nothing here."""
+        deadline_s = time.monotonic() + REPLY_TIMEOUT_S
+        monitor = PauseMonitor(lambda: PAUSE_CHECK_INTERVAL_S / 2)
+        while True:
+            try:
+                return self._socket.recv(_MAX_MESSAGE_BYTES)
+            except TimeoutError:
+                if time.monotonic() >= deadline_s or monitor.is_blocking(self._process.pid, True):
+                    raise
 
     def _count_failed_start(self) -> None:
         """As for a worker, a death by signal does not count."""
