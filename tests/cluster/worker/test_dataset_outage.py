@@ -17,7 +17,8 @@ from tests.support.waiting import wait_until
 pytestmark = pytest.mark.slow
 
 
-def test_training_survives_crashes_while_its_dataset_is_unmounted(tmp_path):
+@pytest.mark.parametrize("has_stray_file", [False, True])
+def test_training_survives_crashes_while_its_dataset_is_unmounted(tmp_path, has_stray_file):
     (mount := tmp_path / "mount").mkdir()
     job, run = tmp_path / "job.toml", tmp_path / "run"
     job.write_text(
@@ -39,11 +40,14 @@ def test_training_survives_crashes_while_its_dataset_is_unmounted(tmp_path):
         wait_for_progress(url)
         mount.rename(tmp_path / "export")
         mount.mkdir()
+        if has_stray_file:
+            (mount / "NOT_MOUNTED").touch()
         kill_processes(machines[2:])
         wait_until(lambda: count_machines() == 2)
         wait_for_progress(url)  # the survivors have the dataset open
         kill_processes(machines[:2])
         start_machines("ab")
         wait_until(lambda: count_machines() and len(list_events(run, "quarantined")) >= 2)
+        (mount / "NOT_MOUNTED").unlink(missing_ok=True)
         (tmp_path / "export").replace(mount)
         wait_for_progress(url)

@@ -30,6 +30,7 @@ from exactring.object_store import S3Path, StoreUnavailableError, parse_path
 from exactring.step.slice_pass import ReadRecords
 from exactring.storage.bitmap_cache import delete_cached_bitmaps, load_cached_bitmaps
 from exactring.storage.blob_store import Copy
+from exactring.storage.directories.machine_record import read_run_entry
 from exactring.system import failpoints
 
 SHARD_DIRECTORY = "shards"
@@ -155,20 +156,21 @@ def _open_records(
     if isinstance(dataset, S3Path) and plan.job.synthetic is None:
         directory = settings.data_directory / SHARD_DIRECTORY
         return PagePrefetcher(plan.job, schedule, dataset, directory, settings.max_cache_bytes)
-    was_unmounted = _is_unmounted(dataset)
+    was_unmounted = _is_unmounted(settings, dataset)
     try:
         return open_source(plan.job, dataset)
     except InputError as error:
-        if was_unmounted or _is_unmounted(dataset):
+        if was_unmounted or _is_unmounted(settings, dataset):
             message = f"cannot read {dataset}, whose file system may be unmounted: {error}"
             raise StoreUnavailableError(message) from error
         raise
 
 
-def _is_unmounted(dataset: Path | None) -> bool:
+def _is_unmounted(settings: WorkerSettings, dataset: Path | None) -> bool:
     """The coordinator has found its own path, and this machine's start has found that of --data."""
     with suppress(OSError):  # open_source reports it
-        return is_unmounted(dataset, was_read=False, was_found=True)
+        has_trained = read_run_entry(settings.data_directory).trained_epoch >= 0
+        return is_unmounted(dataset, was_read=has_trained, was_found=True)
     return False
 
 
