@@ -144,3 +144,15 @@ def test_stop_request_saves_and_exits_with_success(tmp_path, endless_job, how):
     assert (train.returncode, status["state"]) == (0, "stopped")
     assert status["saved_step"] > 0
     assert run_json_command("status", run)["chain_hash"] == status["chain_hash"]
+
+
+@pytest.mark.slow
+def test_sigterm_before_the_coordinator_starts_succeeds_only_with_a_complete_backup(
+    tmp_path, monkeypatch
+):
+    arguments = "train", write_job_file(tmp_path / "job.toml"), "--run-dir", tmp_path / "run"
+    run_command(*arguments, "--backup", tmp_path / "complete")
+    patch_launcher(tmp_path, monkeypatch, "os.kill(os.getpid(), signal.SIGTERM)")
+    run_command(*arguments, "--backup", tmp_path / "complete")
+    result = run_command(*arguments, "--backup", tmp_path / "empty", exit_code=5)
+    assert "the last backup is incomplete: it has no intact step" in result.stderr

@@ -128,6 +128,11 @@ class DirectoryReader:
                 return replace(status, state="failed", reason=reason, exit_code=exit_code)
         return status
 
+    def read_stored_record(self) -> CommitRecord | None:
+        """Return the newest saved record of the files, even if it may not be the head."""
+        stored = self._read_stored_history(is_head_only=True)
+        return stored.history.record if stored else None
+
     def read_stored_status(self) -> Status:
         stored = self._read_stored_history(is_head_only=True)
         if stored is None:

@@ -10,11 +10,13 @@ import subprocess
 import tempfile
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, closing, contextmanager, suppress
+from functools import partial
 from typing import IO
 
 import msgspec
 
 from exactring.cluster.client import CoordinatorClient, UnavailableError
+from exactring.cluster.coordinator.backup_check import build_expected_backup, find_backup_problem
 from exactring.cluster.launch.local_cluster import (
     LocalClusterSettings,
     check_settings,
@@ -25,7 +27,8 @@ from exactring.cluster.processes import start_module
 from exactring.cluster.run_reader import DirectoryReader
 from exactring.cluster.status import Status
 from exactring.errors import ExactringError, InputError
-from exactring.object_store import is_present
+from exactring.object_store import is_present, parse_path
+from exactring.storage.backups.store import BackupStore
 from exactring.storage.directories.run_directory import (
     CLUSTER_FILE,
     LOG_FILE,
@@ -34,6 +37,7 @@ from exactring.storage.directories.run_directory import (
 )
 from exactring.system.files import create_directory, open_output
 from exactring.system.locks import DirectoryLock
+from exactring.system.path_probe import call_with_probes
 
 POLL_INTERVAL_S = 0.25
 STATUS_TIMEOUT_S = 1.0
@@ -129,6 +133,19 @@ def _read_live_status(settings: LocalClusterSettings) -> Status | None:
         return None
 
 
+def _check_backup(settings: LocalClusterSettings) -> str | None:
+    """Return why --backup is incomplete. Call it if no coordinator has made the last backup."""
+    if (backup_path := settings.run.options.backup_path) is None:
+        return None
+    if (record := DirectoryReader(settings.run_directory).read_stored_record()) is None:
+        return None
+    path, expected = parse_path(backup_path), build_expected_backup(record)
+    try:
+        return call_with_probes([path], partial(find_backup_problem, BackupStore(path), expected))
+    except (ExactringError, OSError) as error:
+        return f"--backup {path} cannot be read: {error}"
+
+
 def _decode_outcome(line: bytes, exit_code: int, settings: LocalClusterSettings) -> Status:
     log_hint = f"see {settings.run_directory / LOG_FILE}"
     if not line and exit_code not in (0, -signal.SIGTERM, -signal.SIGINT):
@@ -136,7 +153,8 @@ def _decode_outcome(line: bytes, exit_code: int, settings: LocalClusterSettings)
     status = msgspec.json.decode(line, type=Status) if line else Status(state="stopped")
     if status.state == "stopped" and status.saved_step is None:
         stored = DirectoryReader(settings.run_directory).read_stored_status()
-        return msgspec.structs.replace(stored, backup_error=status.backup_error)
+        backup_error = status.backup_error or _check_backup(settings)
+        return msgspec.structs.replace(stored, backup_error=backup_error)
     if status.exit_code == ExactringError.exit_code:
         return msgspec.structs.replace(status, reason=f"{status.reason}; {log_hint}")
     return status
