@@ -100,7 +100,7 @@ The same holds if F has a `--store` but no `--retire-after`. In 1, its machines 
 
 | Case | Legal history | The other | Why the witness does not help |
 |---|---|---|---|
-| A new run, with `--output` and no backup (KB4) | The store and all machines are lost at step 74, and the unattended job must finish, which only a new run can. Or the operator empties them to start again with the same command, and that run must show its steps. | The store is lost, and the machines are only down. | It has the same records in all three, and no ledger or checkpoint. A new run that withheld its steps would serve the first history, but not the second. |
+| A new run, with `--output` and no backup (KB4) | The store and all machines are lost at step 74, and the unattended job must finish, which only a new run can. Or the operator empties them to start again with the same command, and that run must show its steps. | The store is lost, and the machines are only down. | It has the same records in all three, and no ledger or checkpoint. A new run that withheld its steps would serve the first history, but not the second. [An attempt](bugs/KB4-new-run-beside-output.md) stalled both. |
 | A snapshot of the store, while the witness is down, or was down from an ordinary change of voters until the crash (KB1, KB3) | The crash of those rows above, during an outage of the witness. The manual promises that a restart and the loss of one voter are answered without it. | The restore of those rows, during the same outage. | It answers in neither, or has the same last record in both. |
 | An operator's `retire former-backup`, `former-store` or `former-output` | That location is gone for good. | A coordinator still uses it. | This leader cannot reach it in either. |
 
@@ -108,14 +108,14 @@ A coordinator with an empty store at a former URL also hears the notices of a ru
 
 ### A stop
 
-A stop binds a coordinator B that was running, and must not bind one that started later. Suppose that B could hear neither the store nor the leader, and that the voters reboot before B hears them.
+A stop binds a coordinator B that was running, and must not bind one that started later. Suppose that B has exchanged no message with the store or the leader since its start, and that the voters reboot before B hears them.
 
 1. The stop precedes B's start by an hour. B's clock is an hour behind, and the voters' clocks are right.
 2. The stop follows B's start. B's clock is right, and the voters boot with clocks that are an hour ahead.
 
 The stored times and the clocks' readings are the same. No counter survives a reboot, and no message has passed between B and anyone who knew of the stop. A suspended voter whose clocks stand still gives the converse.
 
-That holds only if B never exchanged a message with the leader. In the expected failure, B was reachable before the cut, so an independent review named a fix that is left to try: the stop lists the `process_id`s that are known to run, and binds those without a clock.
+A B that the leader has reached is [listed in the stop](bugs/KB46-stop-lists-processes.md), and needs no clock. Absence from that list proves nothing: B may have been cut off since its start, or still loading its job, which is history 2.
 
 ## The review, and the fixes that followed
 

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import os
 import signal
+import urllib.request
 from unittest.mock import AsyncMock, Mock
 
 import msgspec
@@ -13,7 +14,7 @@ import pytest
 from exactring.cluster.client import CoordinatorClient, UnavailableError
 from exactring.cluster.consensus.run_evidence import RunEvidence
 from exactring.cluster.coordinator.job_guard import Revision
-from exactring.cluster.coordinator.other_coordinators import OtherCoordinators
+from exactring.cluster.coordinator.other_coordinators import PROCESS_ID_PATH, OtherCoordinators
 from exactring.cluster.settings import RunSettings
 from tests.support.cluster.job_endings import use_prelude
 from tests.support.commands import (
@@ -253,3 +254,19 @@ def test_leader_of_an_earlier_release_is_asked_for_its_revision():
     forwarder = Mock(fetch=AsyncMock(side_effect=lambda url: routes.get(url, b"")))
     asyncio.run(OtherCoordinators(run, evidence, forwarder, "own")._read_record("url"))
     assert evidence.list_publications() == [record]
+
+
+def test_stop_lists_the_process_of_the_other_coordinator(site):
+    site.start_coordinator(0)
+    site.start_machines("ab", 0, 1)
+    wait_for_progress(site.urls[0])
+    site.start_coordinator(1)
+    client = CoordinatorClient(site.urls[0], None)
+
+    def list_process_ids():
+        client.stop_job(TIMEOUT_S)
+        return client.read_history().record.stop_process_ids
+
+    with urllib.request.urlopen(site.urls[1] + PROCESS_ID_PATH, timeout=TIMEOUT_S) as response:
+        expected_ids = (response.read().decode(),)
+    wait_until(lambda: list_process_ids() == expected_ids)

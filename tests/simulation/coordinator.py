@@ -45,6 +45,8 @@ class Coordinator(Process):
         self.connections, self._reads = {}, {}
         self._ids = itertools.count()
         self._run, self._started_at_s = world.run, world.clock.now_s
+        self.process_id = f"{host}-{self._started_at_s}"
+        self._process_ids_due_at_s = 0.0
         stop = self._store.commands.stopped_at_unix_s
         self._earlier_stops = () if stop is None else (stop,)
         self._may_be_outdated = world.has_outdated_followers
@@ -116,6 +118,9 @@ class Coordinator(Process):
 
     def _read_other_coordinators(self):
         evidence = self._evidence
+        if self.leader and self.clock.now_s >= self._process_ids_due_at_s:
+            self._process_ids_due_at_s = self.clock.now_s + self._world.timeout_s
+            evidence.process_ids |= {c.host: c.process_id for c in self._list_other_coordinators()}
         if evidence.unread_urls or (self.leader and self.leader.lacks_voters):
             for other in () if self._run.origin else self._list_other_coordinators():
                 for record in other._evidence.list_publications():
@@ -291,6 +296,7 @@ class Coordinator(Process):
                     has_retire_after=self._retirement_timer is not None,
                 ),
                 process_started_at_unix_s=self._started_at_s,
+                process_id=self.process_id,
                 started_at_unix_s=now_s,
                 reconnection_wait_s=min(events.RECONNECTION_WAIT_S, self._world.timeout_s / 4),
                 may_be_outdated=self._may_be_outdated,

@@ -456,11 +456,21 @@ def test_start_after_a_stop_resumes_although_its_store_is_lost_and_its_clock_is_
     wait_for_read(world, world.published.record.step + 100)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no clock has measured its age")
-def test_stop_binds_a_running_coordinator_after_every_voters_clock_has_jumped():
+WITHOUT_MESSAGE = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="no message and no clock orders the start"
+)
+
+
+@pytest.mark.parametrize("starts_cut_off", [False, pytest.param(True, marks=WITHOUT_MESSAGE)])
+def test_stop_binds_a_running_coordinator_after_every_voters_clock_has_jumped(starts_cut_off):
     world, names = create_trained_world(has_separate_stores=True)
     first, second = list_coordinators(world)
+    run_for(world, 2 * world.timeout_s)
     world.cut_links.add((first.host, second.host))
+    if starts_cut_off:
+        second.kill()
+        world.start_coordinator(second.host)
+        run_for(world, 1)
     assert first.stop_job()
     run_for(world, 3)
     for disk in map(world.disks.get, names):  # as after a reboot with a clock that is ahead
@@ -469,6 +479,20 @@ def test_stop_binds_a_running_coordinator_after_every_voters_clock_has_jumped():
     step = world.published.record.step
     run_for(world, 10)
     assert world.published.record.step == step
+
+
+def test_restart_of_a_coordinator_that_a_stop_lists_resumes():
+    world, _ = create_trained_world(has_separate_stores=True)
+    first, second = list_coordinators(world)
+    run_for(world, 2 * world.timeout_s)
+    assert first.stop_job()
+    run_for(world, 3)
+    assert second.process_id in world.published.record.stop_process_ids
+    first.kill()
+    second.kill()
+    world.start_coordinator(second.host)
+    wait_for_read(world, world.published.record.step + 100)
+    assert not world.published.record.stop_process_ids
 
 
 def test_relayed_stop_of_another_run_does_not_bind():

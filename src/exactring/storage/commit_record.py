@@ -203,6 +203,7 @@ class CommitRecord(Struct, frozen=True, kw_only=True):
     resumed_run_id: str | None = None  # set when a run resumes on outdated disks
     exported_step: Natural | None = None  # if it equals step, a bundle has all of the ended run
     stopped_at_unix_s: float | None = None  # set by `stop`; a coordinator started later resumes
+    stop_process_ids: tuple[str, ...] = ()  # of coordinators that were running before that stop
     until_step: Natural | None = None  # its leader's --until-step
     failure: Failure | None = None  # an overflow, which every rerun would repeat
 

@@ -2,18 +2,21 @@
 
 import asyncio
 import errno
+import time
 from unittest.mock import Mock
 
 import pytest
 from msgspec.structs import replace
 
-from exactring.cluster.coordinator import output_records
+from exactring.cluster.control.commit.backup_fence import BackupFence
+from exactring.cluster.coordinator import output_records, witness_reader
 from exactring.cluster.coordinator.output_records import OutputRecords, has_sibling
 from exactring.cluster.coordinator.witness_reader import WitnessReader
 from exactring.cluster.settings import BundleOutput, CoordinatorSettings, RunOptions, RunSettings
 from exactring.cluster.store.store_url import normalize_store_url
 from exactring.object_store import parse_path
 from exactring.object_store.client import AccessDeniedError, StoreUnavailableError
+from exactring.storage.commit_record import Coordination
 from tests.support.jobs import build_job
 from tests.support.ledgers import build_ledger
 from tests.support.records import build_history
@@ -109,3 +112,33 @@ def test_spellings_of_a_store_name_one_witness(tmp_path, monkeypatch):
     assert set(map(normalize_store_url, urls)) == {"etcd://a:2379,b:2379/run"}
     monkeypatch.chdir(tmp_path)
     assert normalize_store_url("sqlite://store") == f"sqlite://{tmp_path}/store"
+
+
+@pytest.mark.parametrize("output_path", [None, "bundle"])
+def test_term_of_a_restored_store_starts_after_the_output_records_apply(
+    tmp_path, monkeypatch, output_path
+):
+    reader, record = create_reader_with_backup(tmp_path)
+    stored = replace(record, coordination=Coordination(output_path=output_path))
+    later = replace(record, epoch=record.epoch + 1)
+    OutputRecords(tmp_path / "bundle").write_record(later, is_final=False)
+    monkeypatch.setattr(witness_reader, "FIRST_READ_TIMEOUT_S", 60.0)
+    monkeypatch.setattr(output_records, "has_bundle", lambda _: bool(time.sleep(0.3)))
+
+    async def list_first_publications():
+        task = asyncio.create_task(reader.serve_requests(lambda: None))
+        publications = (await reader.start_term(stored)).list_publications()
+        task.cancel()
+        return publications
+
+    assert asyncio.run(list_first_publications()) == [later]
+
+
+def test_change_of_voters_after_the_last_step_is_recorded_only_in_the_backup(tmp_path):
+    reader, record = create_reader_with_backup(tmp_path)
+    record = replace(record, coordination=reader.coordination)
+    reader.evidence.add_record(record, is_published=True)
+    context = Mock(term=Mock(evidence=reader.evidence), last_step=record.step)
+    BackupFence(context, record.run_id, None).record_voters(record)
+    assert asyncio.run(reader._exchange_records(reader.evidence.voter_record)) == [record]
+    assert [path.name for path in tmp_path.iterdir()] == ["backup"]

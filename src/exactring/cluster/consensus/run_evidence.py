@@ -71,6 +71,7 @@ class RunEvidence:
         self.listed_runs: list[RetainedRun] = []  # of this job, from the records of other runs
         self.outdated_order: tuple[int, int] | None = None  # of a stored record known to be old
         self.voter_record: CommitRecord | None = None  # to be written before the next read
+        self.is_backup_only = False  # voter_record is not written beside --output
         self.request_count = self.answered_count = 0  # of the reads of the backup
         self.backup_problem: str | None = None  # why the last attempt failed
         self.needs_backup_history = False
@@ -87,6 +88,7 @@ class RunEvidence:
             set()
         )  # a leader has seen the result; reads wait for it
         self.stop_times_s: dict[float, float] = {}  # by at_unix_s, in the time of Context.now_s
+        self.process_ids: dict[str, str] = {}  # of the coordinator that last answered, by URL
         self.relayed_stop: RelayedStop | None = None
         self._coordinators = _RecordSet()
         self._discarded_run_ids: set[str] = set()
@@ -122,6 +124,7 @@ class RunEvidence:
                 if not (is_listed and (unlisted := self.coordinator_urls - self._listed_urls)):
                     continue
                 self.coordinator_urls.remove(min(unlisted))
+                self.process_ids.pop(min(unlisted), None)
             self.coordinator_urls.add(url)
             self.unread_urls.add(url)
 
@@ -136,8 +139,11 @@ class RunEvidence:
             self.add_coordinator_urls(coordinator_urls)
             self.add_coordinator_record(record)
 
-    def request_backup_read(self, voter_record: CommitRecord | None = None) -> None:
+    def request_backup_read(
+        self, voter_record: CommitRecord | None = None, is_backup_only: bool = False
+    ) -> None:
         self.request_count, self.voter_record = self.request_count + 1, voter_record
+        self.is_backup_only = is_backup_only
 
     def add_backup_records(self, records: Iterable[CommitRecord], request_count: int) -> None:
         """request_count is that at the start of the read."""

@@ -26,6 +26,7 @@ class Term:
     mirror: History | None  # the coordinator's own copy of the last history that it published
     is_exclusive: bool  # no other coordinator can use the store, as with SQLite
     process_started_at_unix_s: float
+    process_id: str = ""  # random; other coordinators read it
     coordination: Coordination = field(default_factory=Coordination)  # of this coordinator alone
     started_at_unix_s: float = 0.0  # of the term
     reconnection_wait_s: float = 0.0  # after it, every running worker has tried to connect

@@ -304,6 +304,7 @@ class Leader:
             # A client repeats its request while it waits, which must not add records to wait for.
             case events.StopRequested(at_unix_s) if state.stopped_at_unix_s is None or self.is_done:
                 state.stopped_at_unix_s = at_unix_s
+                state.stop_process_ids = tuple(sorted(context.term.evidence.process_ids.values()))
                 context.record_stop_age(at_unix_s, 0.0)
             case events.ExportReported() if state.publisher:
                 if self.is_done or self._logged_state[0] == "finished":
@@ -515,7 +516,9 @@ class Leader:
         recovery.is_stop_requested = self._state.is_stop_requested
         recovery.is_exiting = self._state.is_exiting
         if latest and latest.record.stopped_at_unix_s != stopped_at_unix_s:
-            publisher.update_record(stopped_at_unix_s=stopped_at_unix_s)
+            publisher.update_record(
+                stopped_at_unix_s=stopped_at_unix_s, stop_process_ids=self._state.stop_process_ids
+            )
             if stopped_at_unix_s is not None:
                 publisher.stopped_at_s = self._context.now_s
         if latest and latest.record.until_step != self._context.run.options.until_step:
@@ -608,6 +611,8 @@ def _find_binding_stop(context: Context, head: CommitRecord | None) -> float | N
     is_relayed = relayed and (head is None or relayed.applies_to_run(head.run_id))
     if relayed and is_relayed and (epoch <= relayed.epoch or at_unix_s == relayed.at_unix_s):
         return relayed.at_unix_s
+    if head and term.process_id in head.stop_process_ids:
+        return at_unix_s
     age_s = context.find_stop_age_s(at_unix_s)
     is_earlier = at_unix_s in term.earlier_stops and (age_s is None or not term.has_late_stop_read)
     if at_unix_s is None or is_earlier:

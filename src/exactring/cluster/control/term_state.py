@@ -17,6 +17,7 @@ class TermState:
         self.recovery: Recovery | None = None
         commands = context.term.commands
         self.stopped_at_unix_s = commands.stopped_at_unix_s  # of the operator's stop
+        self.stop_process_ids: tuple[str, ...] = ()  # known only if this term has received it
         # This coordinator has received SIGTERM. Without an operator's stop, another one resumes.
         self.is_exiting = False
         self.discovery.accepts_unknown_saves = commands.accepts_unknown_saves

@@ -143,6 +143,7 @@ class Candidate:
         await asyncio.gather(
             self._witnesses.serve_requests(self._get_leader),
             self.others.read_records(self._get_leader),
+            self.others.read_process_ids(self._get_leader),
             self.others.read_former_urls(),
         )
 
@@ -211,9 +212,10 @@ class Candidate:
             is_exclusive=self._settings.store_url is None,
             coordination=self._witnesses.coordination,
             process_started_at_unix_s=time.time() - self.command_log.measure_uptime_s(),
+            process_id=self.others.process_id,
             commands=await self.command_log.start_term(term_id),
             is_store_restored=self.command_log.is_store_restored,
-            evidence=await self._witnesses.start_term(),
+            evidence=await self._witnesses.start_term(stored_record),
             earlier_stops=self.command_log.earlier_stops,
             has_late_stop_read=self.command_log.has_late_stop_read,
             started_at_unix_s=time.time(),

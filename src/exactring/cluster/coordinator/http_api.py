@@ -24,7 +24,11 @@ from exactring.cluster.coordinator.driver import LeaderDriver, TermEndedError
 from exactring.cluster.coordinator.file_routes import LeaderHandler, build_file_routes
 from exactring.cluster.coordinator.forwarding import FORWARDED_HEADER, Forwarder
 from exactring.cluster.coordinator.job_guard import REVISION_PATH, Revision
-from exactring.cluster.coordinator.other_coordinators import KNOWN_RECORDS_PATH, RELAYED_STOP_PATH
+from exactring.cluster.coordinator.other_coordinators import (
+    KNOWN_RECORDS_PATH,
+    PROCESS_ID_PATH,
+    RELAYED_STOP_PATH,
+)
 from exactring.cluster.coordinator.retirement import retire_machines
 from exactring.cluster.coordinator.storage import EventLog
 from exactring.cluster.protocol import (
@@ -83,6 +87,7 @@ class HttpApi:
                 *build_file_routes(self._candidate.blobs, route),
                 web.get("/v1/own-events", self._get_own_events),
                 web.get(KNOWN_RECORDS_PATH, self._get_known_records),
+                web.get(PROCESS_ID_PATH, self._get_process_id),
                 web.post("/v1/stop", route(self._post_stop)),
                 web.post(RELAYED_STOP_PATH, self._post_relayed_stop),
                 web.post(RUN_NOTICE_PATH, self._post_run_notice),
@@ -151,6 +156,9 @@ class HttpApi:
 
     async def _get_known_records(self, _: web.Request) -> web.Response:
         return _respond_with_json(await self._candidate.list_known_records())
+
+    async def _get_process_id(self, _: web.Request) -> web.Response:
+        return web.Response(text=self._candidate.others.process_id)
 
     async def _post_stop(self, _: web.Request, driver: LeaderDriver) -> web.Response:
         leader, at_unix_s, deadline_s = driver.leader, time.time(), time.monotonic() + STOP_WAIT_S

@@ -1,6 +1,7 @@
 """What a coordinator learns from, and tells, the others that its workers list."""
 
 import asyncio
+import re
 import secrets
 import time
 from collections.abc import Callable
@@ -20,8 +21,10 @@ from exactring.storage.commit_record import CommitRecord
 from exactring.system.decoding import DECODE_ERRORS
 
 KNOWN_RECORDS_PATH = "/v1/known-records"
+PROCESS_ID_PATH = "/v1/process-id"
 RELAYED_STOP_PATH = "/v1/relayed-stop"
 REQUEST_TIMEOUT_S = 2.0
+_PROCESS_ID = re.compile(rb"[0-9a-f]{32}")
 
 
 class KnownRecords(msgspec.Struct, frozen=True):
@@ -51,6 +54,23 @@ class OtherCoordinators:
             await asyncio.gather(*map(self._read_record, urls - {self._own_url}))
             evidence.unread_urls -= urls
             due_at_s = time.monotonic() + self._run.options.failure_timeout_s
+
+    async def read_process_ids(self, get_leader: Callable[[], Leader | None]) -> NoReturn:
+        """Read every failure timeout while leading, so that a stop can list those processes."""
+        due_at_s = 0.0
+        while True:
+            await asyncio.sleep(TICK_INTERVAL_S)
+            urls = self._evidence.coordinator_urls - {self._own_url}
+            if urls and get_leader() and time.monotonic() >= due_at_s:
+                due_at_s = time.monotonic() + self._run.options.failure_timeout_s
+                await asyncio.gather(*map(self._read_process_id, urls))
+
+    async def _read_process_id(self, url: str) -> None:
+        with suppress(TimeoutError):
+            async with asyncio.timeout(REQUEST_TIMEOUT_S):
+                content = await self._forwarder.fetch(url + PROCESS_ID_PATH)
+            if _PROCESS_ID.fullmatch(content):
+                self._evidence.process_ids[url] = content.decode()
 
     async def read_former_urls(self) -> NoReturn:
         """A leader there may have finished the job while the machines were down."""

@@ -77,17 +77,27 @@ class WitnessReader:
         publications = self.evidence.list_publications()
         return not self._backup_path or any(r.coordination.output_path for r in publications)
 
-    async def start_term(self) -> RunEvidence:
+    async def start_term(self, stored_record: CommitRecord | None) -> RunEvidence:
+        """A leader with stored_record awaits no witness later, although its store may be old."""
         evidence, deadline_s = self.evidence, time.monotonic() + FIRST_READ_TIMEOUT_S
         evidence.start_term()
+        if stored_record:  # the records beside --output count only for a known run
+            evidence.add_record(stored_record, is_published=True)
         if self._run.expected_machines and (path := self._run.resumed_backup):
             with suppress(OSError, ExactringError):  # a restart needs no backup
                 read = partial(self._read_records, path, None)
                 records = await _call_in_thread(read, FIRST_READ_TIMEOUT_S)
                 evidence.resumed_run_ids = {record.run_id for record in records}
-        while evidence.is_backup_unknown and time.monotonic() < deadline_s:
+        while self._has_unread_records(stored_record) and time.monotonic() < deadline_s:
             await asyncio.sleep(TICK_INTERVAL_S / 10)
         return evidence
+
+    def _has_unread_records(self, stored_record: CommitRecord | None) -> bool:
+        """With a backup, _check_output reads those beside --output."""
+        evidence = self.evidence
+        has_both = bool(stored_record and self._backup_path and self._output_records)
+        is_output_unread = has_both and evidence.is_output_unknown and not evidence.has_bundle
+        return evidence.is_backup_unknown or is_output_unread
 
     async def serve_requests(self, get_leader: Callable[[], Leader | None]) -> None:
         calls = [self._check_output(self._output_path, get_leader)] if self._output_path else []
@@ -172,7 +182,8 @@ class WitnessReader:
         """Return those of the backup. Beside it, those of --output count only as publications."""
         records: list[CommitRecord] = []
         if self._output_records and self._uses_output():
-            read = partial(self._read_output, self._output_records, voter_record)
+            output_record = None if self.evidence.is_backup_only else voter_record
+            read = partial(self._read_output, self._output_records, output_record)
             records = await _call_in_thread(read)
         if (path := self._backup_path) is None:
             return records

@@ -87,7 +87,7 @@ class BackupFence:
         is_deferred = bool(published.unconfirmed) or self._is_required
         if is_due and self._evidence.has_voter_records and not is_deferred:
             self._recorded = published
-            self._evidence.request_backup_read(published)
+            self._evidence.request_backup_read(published, is_backup_only=not is_unfinished)
 
     def resign_if_replaced(self) -> bool:
         """Resign and return True, if the backup or a coordinator has another leader's record."""
