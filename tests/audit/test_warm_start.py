@@ -173,6 +173,24 @@ def test_rebuild_pairs_blanked_parquet_files_with_their_originals(tmp_path):
     assert rebuild_dataset(bundle, paths, tmp_path / "rebuilt").dataset_hash == expected
 
 
+def test_refused_older_bundle_asks_for_the_exclusions_of_later_weeks(weeks, tmp_path):
+    """The employer that week 2 erased has a new borrower, so it has another row than in week 1."""
+    columns, (older, later) = build_columns(["a", "b"]), (week / "bundle" for week in weeks)
+    columns["loan"][60] = columns["loan"][120] = "borrower 60"
+
+    def start_from_older_bundle(name, **fields):
+        options = api.PrepareOptions(label="default", **fields)
+        result = api.prepare(pa.table(columns), tmp_path / name, label=options)
+        api.init(tmp_path / name, tmp_path / f"{name}.toml", warm_start=older)
+        return result.manifest.included_count
+
+    with pytest.raises(InputError, match=r"'employer' differ.*later datasets and jobs again"):
+        start_from_older_bundle("later", preprocessing=later)
+    filters = [ColumnFilter(column="loan", values=["borrower 0"])]
+    count = start_from_older_bundle("older", preprocessing=older, excluded_filters=filters)
+    assert count == 1200 - 20 - 18  # without borrowers 2 and 0
+
+
 @pytest.fixture(params=["same vocabularies", "other vocabularies"])
 def copied_parent(request, weeks, tmp_path):
     """A copy of the first bundle without its checkpoints, and a job file that starts from it."""

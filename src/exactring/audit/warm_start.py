@@ -126,7 +126,8 @@ def _check_inputs(bundle: Bundle, job: Job, dataset: Path | None) -> None:
 def _build_encoding_error(bundle: Bundle, cause: str) -> InputError:
     return InputError(
         f"model.warm_start: the data is not encoded as in {bundle.directory} ({cause}); "
-        f"encode it with `prepare --preprocessing {bundle.directory}`"
+        f"encode it with `prepare --preprocessing {bundle.directory}`. That carries only this "
+        "bundle's exclusions, so pass those of later datasets and jobs again"
     )
 
 
