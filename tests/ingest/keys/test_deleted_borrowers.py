@@ -7,7 +7,7 @@ import pyarrow as pa
 import pytest
 
 from exactring.ingest.options import Dialect
-from tests.support.exclusions import exclude_values, write_bundle_preprocessing
+from tests.support.exclusions import exclude_range, exclude_values, write_bundle_preprocessing
 from tests.support.ingest.equal_weeks import hash_key, read_comparable_files
 
 SNAPSHOT = [borrower for borrower in range(3000) if borrower != 7]
@@ -231,3 +231,49 @@ def test_key_that_changes_every_week_does_not_hide_a_snapshot(preparer):
     assert (
         count_erased_keys(first, preparer.prepare_inputs(build_week(SNAPSHOT, 2), **options)) == 1
     )
+
+
+@pytest.mark.parametrize("is_in_job", [False, True])
+def test_range_that_selects_no_record_of_a_snapshot_erases_absent_keys(preparer, is_in_job):
+    first = preparer.prepare_inputs(build_loans(range(3000), "{}"), keys=["id"])
+    sections = ['column = "id"\nminimum = 7\nmaximum = 8'] * is_in_job
+    options = {
+        "preprocessing": write_bundle_preprocessing(preparer.output, *sections),
+        "excluded_filters": [exclude_range("id", "7", "8")] * (not is_in_job),
+    }
+    snapshot = [item for item in SNAPSHOT if item != 8]
+    for borrowers, reader_version, expected in (
+        (range(3000, 6000), 6, 0),
+        (snapshot, 5, 0),
+        (snapshot, 6, 1),
+    ):
+        dialect = Dialect(reader_version=reader_version)
+        second = preparer.prepare_inputs(build_loans(borrowers, "{}"), dialect, **options)
+        assert count_erased_keys(first, second) == expected
+
+
+@pytest.mark.parametrize("reader_version", [4, 6])
+def test_carried_range_that_selects_no_record_erases_no_key(preparer, reader_version):
+    options = {"keys": ["id"], "excluded_filters": [exclude_range("id", "20", "21")]}
+    dialect = Dialect(reader_version=reader_version)
+    first = preparer.prepare_inputs(build_loans(range(3000), "{}"), dialect, **options)
+    snapshot = build_loans([item for item in SNAPSHOT if item not in (20, 21)], "{}")
+    second = preparer.prepare_inputs(snapshot, preprocessing=preparer.output, **options)
+    assert count_erased_keys(first, second) == 0
+
+
+@pytest.mark.parametrize("ignore", [[], ["age"]])
+def test_only_the_identifier_shows_a_snapshot_for_a_range_of_ages(preparer, ignore):
+    def build_week(borrowers):
+        table = build_loans(borrowers)
+        return table.append_column("age", [[20 + row % 50 for row in range(len(table))]])
+
+    filters = [exclude_range("age", "69", None)]
+    first = preparer.prepare_inputs(
+        build_week(range(3000)), keys=["id"], ignore=ignore, excluded_filters=filters
+    )
+    filters = [exclude_range("age", None, "17")]
+    options = {"preprocessing": preparer.output, "excluded_filters": filters}
+    for borrowers, expected in (range(3000, 6000), 0), (SNAPSHOT, 1):
+        second = preparer.prepare_inputs(build_week(borrowers), **options)
+        assert count_erased_keys(first, second) == expected

@@ -114,6 +114,9 @@ def account_exclusions(
     if carried and plan.reads_all_key_cells and any(item.has_new_misses for item in accounts):
         for item in (item for item in accounts if item.is_snapshot is None):
             item.compare_earlier_sample(carried.read_profiled_column(item.column.name))
+    for item in accounts:  # new loans repeat the values of a feature, and a range names none
+        if item.has_new_misses and not (item.has_value_misses or item.is_identifier):
+            item.is_snapshot = None
     _infer_unsampled_snapshots(accounts, plan)
     return Account(
         key_plan,
@@ -122,7 +125,7 @@ def account_exclusions(
         exclusions,
         tuple(item.column.name for item in accounts if item.has_new_misses and item.is_snapshot),
         tuple(x.column.name for x in accounts if x.has_new_misses and x.may_be_snapshot),
-        tuple(item.column.name for item in accounts if item.has_new_misses and item.has_dates),
+        tuple(item.column.name for item in accounts if item.has_value_misses and item.has_dates),
         {item.column.name: item.missed_digests for item in accounts},
         {},
         warn,
@@ -190,9 +193,10 @@ class _ColumnAccount:
         self.has_dates = bool(self._total.counts.get("date"))
         self.is_snapshot: bool | None = None  # None without a sample of earlier keys
         self.may_be_snapshot = False  # although is_snapshot is False
-        self.has_record_keys = self.has_few_keys = False
+        self.has_record_keys = self.has_few_keys = self.is_identifier = False
         self.key_count = estimate_key_count(self._total.sample)
-        self.has_new_misses, self.missed_digests = False, NO_ROWS
+        self.has_value_misses = self.has_new_misses = False  # the second includes ranges
+        self.missed_digests = NO_ROWS
         self._companions = decode_rows(column.companions)
         if column.unlifted:
             counts = self._subtract_lifted_records(column.unlifted.given.load_rows())
@@ -287,7 +291,11 @@ class _ColumnAccount:
         self.is_snapshot = comparison.is_full_snapshot() if stored.profile else None
         self.has_record_keys = comparison.has_record_keys()
         self.has_few_keys = comparison.has_few_keys()
-        self.has_new_misses = has_new_misses or self._has_job_misses()
+        self.is_identifier = self.has_record_keys and (is_declared or not self.has_few_keys)
+        self.has_value_misses = has_new_misses or self._has_job_misses()
+        self.has_new_misses = self.has_value_misses or not all(
+            map(total.selected_counts.get, self._summary.new_range_names)
+        )
         counts = dict(Counter(total.selected_counts) | Counter(stored.selected_counts))
         counts, new_profile = {x: counts.get(x, 0) for x in total.selected_counts}, stored.profile
         # After changed keys, the next dataset is checked as this one was.

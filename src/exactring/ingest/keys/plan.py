@@ -79,6 +79,7 @@ class ColumnSummary(msgspec.Struct, frozen=True, kw_only=True):
     amount_items: tuple[StoredExclusion, ...] = ()  # from list_amount_items
     is_widened: bool = False
     has_job_ranges: bool = False  # which only the parent's job has
+    new_range_names: tuple[str, ...] = ()  # of those and the given ones, unless they are carried
     padded_lifts: tuple[str, ...] = ()  # the texts like 007 that lifted an integer
 
 
@@ -341,7 +342,9 @@ def _plan_column(
     is_undecided = (kind, stored.currency, currency) == ("number", None, "") and (
         has_earlier_values or not plan.key_readings[name].has_values
     )
-    has_job_ranges = any(describe_range(x) not in stored.selected_counts for x in kept.ranges)
+    job_ranges = [x for x in kept.ranges if describe_range(x) not in stored.selected_counts]
+    new_ranges = [item for item in given.ranges if item not in kept.ranges]
+    new_ranges += job_ranges * (not carried.are_lifts_applied)  # formats 1 to 3 have no counts
     has_padded_keys = stored.type == "integer" and len(kept.distinct) > 0
     stored = replace(
         stored,
@@ -401,7 +404,8 @@ def _plan_column(
         carried_value_count=count_values(table.load_rows()),
         new_value_count=sum(map(count_values, new_rows)),
         carries_missing=kept.excludes_missing,
-        has_job_ranges=has_job_ranges,
+        has_job_ranges=bool(job_ranges),
+        new_range_names=tuple(map(describe_range, new_ranges)) * plan.reads_all_key_cells,
         padded_lifts=tuple(kept.padded_texts),
         value_rows=value_rows,
         job_rows=store_table(directory, [job_rows[~contains_rows(kept.lifted_rows, job_rows)]]),
