@@ -17,8 +17,15 @@ A command that ends during its last uploads, after every check has passed, leave
 Take a command that is killed just before that upload, and one that is not. The second dataset must be readable, and the two prefixes differ only in the manifest. So only the manifest can unlock the rest.
 A random secret cannot be in it, because its bytes give the dataset hash. Its metadata could hold one, but a copy to a directory drops that, and some stores keep none.
 
-**Left to try.** The independent check of this argument found a way: nobody without the rows can compute the manifest, so a key derived from its bytes could encrypt all the other files. That would close the case, and change no hash.
-It is a new dataset format, and I did not build it. The vocabularies, key indices, exclusions, lineage and a small dataset's keys would all differ between a store and a directory. Each reader, checksum, task upload and copy into a bundle would have to decrypt them, and so would other programs.
+**The attempt.** The independent check of this argument found a way: keys derived from hashes that only the manifest has. A prototype of 53 lines encrypted the vocabularies, key indices and key files so, and masked the cipher keys in `parts.json`. Readers decrypted what differed from its hash.
+No hash changed, and the expected failure passed. Of 53 other tests of stores, two failed, which read the keys of a complete dataset as the manual describes. It was reverted:
+
+- Every complete dataset in a store stays encrypted, to shorten an exposure of a few requests. Release 0.2.0 documents `keys-K.txt` as plain text, and a small dataset has no `parts.json` that could say otherwise. So a program that follows the manual would read random bytes, without an error.
+- `exclusions.json` stayed readable, with hashes of up to 3,072 keys, which can be guessed, and the ends of excluded ranges. So did the tables of excluded values. The manifest has no hash of those files.
+
+Decrypting the files after the manifest's upload would restore the format. But a kill in between then leaves an accepted dataset that such programs misread, and 0.2.0 promises that no reader accepts an interrupted output.
+
+**So no fix keeps the released format.** A small dataset with a manifest must have its plain `keys-K.txt`, and a store writes one object at a time. One request before the manifest, the keys are therefore there. One request later, a killed command leaves them in any design.
 What stays readable today is accepted input, in the prefix and in the form in which the command was asked to store it.
 
-`test_command_that_loses_the_store_at_its_manifest_leaves_no_readable_key` is the expected failure.
+`test_command_that_loses_the_store_at_its_manifest_leaves_no_readable_key` is the expected failure. It could not have passed at first, because one of its keys, 20000, was also a count in `lineage.json`.

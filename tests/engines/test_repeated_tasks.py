@@ -152,7 +152,7 @@ def keys(inputs, monkeypatch):
     """Some keys of the input, which is large enough for parts."""
     monkeypatch.setattr("exactring.ingest.encode.part_writer.MIN_PARTED_DATASET_BYTES", 0)
     pq.write_table(table := build_rows(9, 20_000), inputs / "3.parquet")
-    return table["id"].to_pylist()[::1000]
+    return table["id"].to_pylist()[1::1000]  # lineage.json has round numbers too
 
 
 def find_stored_keys(output, keys):
