@@ -7,7 +7,7 @@
 **Cause.** A vote moves by a record on a write quorum of the old voters. A full disk could not store it, and the leader sent none to a quarantined machine.
 
 **Fix.** Each data directory has a file that reserves 256 KiB. A worker frees it for the duration of a promise, or of a record in which it does not vote, if that has failed for lack of space. A switch of runs frees it too, so that the workers can start.
-During any leave, the leader sends records to former voters whose quarantine is for their disk or their probation, and gives up after four more failures.
+During any leave, the leader sends records to former voters whose quarantine is for their disk or their probation, and gives up after four failures [in one quarantine](leave-gives-up-on-full-voters.md).
 The first version did so only for the leaving machines. The independent test of the fixes showed that one of three full voters then still exited with 6.
 After a switch of runs, the leave also makes the leader write the record that completes the earlier run's adoption.
 
@@ -45,7 +45,18 @@ So no adoption that forgets C is safe.
 | The same, if C's entry is preferred | The adoption waits for the released A and B, or for `retire --accept-unknown-saves`. C has the same bytes if that record was never published, which one crash of a leader causes |
 
 The first could be exempted by the store's record. The other two need the entry to speak for each released voter, with its promise and last record, under a second order beside the listing record's.
-That is a transfer of single votes, as in d4ffc713, which was [removed](../cluster-record.md#problem) after it had left votes on released disks and revived deleted runs. I undid the attempt. It is no proof that a correct transfer is impossible, so that fix is left to try.
+That is a transfer of single votes, as in d4ffc713, which was [removed](../cluster-record.md#problem) after it had left votes on released disks and revived deleted runs. I undid the attempt.
+
+**An attempt at that transfer failed too.** A prototype gave D and E the directories of A and B for that run, each with its disk id, promise and records, and a new restore marker. On real processes, with the run stopped at step 5:
+
+| Check | Result |
+|---|---|
+| The run returns on D and E with its own store | It resumes without `retire`, and publishes step 9 |
+| Then D and E are down, and A, B and C start with an empty store | All three voters answer, so the same run has `saved_step` 5 |
+
+A sender that dies after the receiver's write still has its vote, so each vote exists twice and the saved step moves back. If the sender erases it first, the same crash loses the vote.
+A safe transfer has two durable phases on each side, which every reader of a vote must know, and needs a distinct receiver in the right zone for each vote. That is the second protocol again, outside the model check.
+This is no proof that it cannot be built. I dropped it, because its mistakes move a saved step back, and exit code 6 loses nothing.
 
 The disks are kept, the status names C, and `retire` ends the wait. The run's return with an empty store needs that `retire` in any design.
 
@@ -66,5 +77,4 @@ At first they also stayed for a finished one that was unexported. Its leader now
 
 Those two quorums share no machine, so a protocol that grants both lets two leaders publish without hearing of each other. The manual decides for the second, and exit code 6 says that the disk still has a vote.
 
-A completed ring replay counts as a finished run only if its bundle is of a finished job; on real processes, the leave then exited with 0. After the replay of an unfinished run's bundle it exits with 6.
-The proof does not cover that, since a replay cannot go on, but no record says where it ends. Storing that step is left to try.
+A completed ring replay counts as a finished run, [also if its bundle is unfinished](replay-of-unfinished-bundle-keeps-voters.md).

@@ -72,7 +72,6 @@ def test_finished_job_shrinks_to_two_machines_beside_an_unexported_finished_run(
     assert (status.run_id, status.saved_step, result["checkpoint_steps"][-1]) == (run_id, 12, 12)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no record has a replay's last step")
 def test_finished_job_shrinks_to_two_machines_after_the_replay_of_a_stopped_run(tmp_path, weeks):
     job, run, bundle = (
         write_job_file(tmp_path / "1.toml", 12),
@@ -88,3 +87,9 @@ def test_finished_job_shrinks_to_two_machines_after_the_replay_of_a_stopped_run(
         wait_for_status(weeks.url, lambda status: status.state == "finished")
         machines[0].terminate()
         assert machines[0].wait(TIMEOUT_S) == 0
+    for machine in machines[1:]:
+        machine.kill()
+        machine.wait(TIMEOUT_S)
+    weeks.start_machines(names="ab")
+    with weeks.start_week(bundle, "replay"):
+        wait_for_status(weeks.url, lambda status: status.saved_step == 6)

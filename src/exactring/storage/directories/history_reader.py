@@ -7,7 +7,7 @@ from pathlib import Path
 
 import msgspec
 
-from exactring.job.hashes import hash_job
+from exactring.job.hashes import hash_job, hash_job_settings
 from exactring.job.spec import Job, decode_job
 from exactring.storage.blob_store import BlobStore
 from exactring.storage.checkpoints.store import CheckpointStore
@@ -76,12 +76,17 @@ class HistoryReader:
         return record.is_stopped or bool(self.read_finished_job_hashes())
 
     def read_finished_job_hashes(self) -> tuple[str, ...]:
-        """Return the job's revisions if its last step is published."""
+        """Return the job's revisions if its last step is published, or that of its replay."""
         state = self._state_file.read_state()
         record = state.published
         if record is None or (state.job and state.job.name in self._unreadable_names):
             return ()
-        return record.job_hashes if record.step == self._read_job(state, record).steps else ()
+        job = self._read_job(state, record)
+        # Only a replay has another settings hash than its job, and it ends with its bundle.
+        is_replayed = record.step == record.resumed_step and (
+            record.settings_hash != hash_job_settings(job)
+        )
+        return record.job_hashes if record.step == job.steps or is_replayed else ()
 
     def read_job_files(self) -> Iterator[Job]:
         """Yield each revision that decodes. It needs no state file, and verifies no checksum."""
