@@ -13,7 +13,8 @@ The conditions are those for a slow voter: a majority has stored it, and no zone
 | Train on past an unpublished archive | The next archive would wait instead, and a new leader could resume from memory past an archive that no record names |
 
 **What remains.** With three zones of one voter each and no other machine, the steps still wait for T. Without that vote, the loss of another zone would leave no read quorum, which the manual promises.
-That zone is then silent as a whole, and the manual says that the steps wait for such a zone.
+Until T has passed, a pause and the loss of that zone look the same, and after a pause the job must still survive the loss of another zone. The manual states the wait.
+It is an expected failure: `test_only_voter_of_a_zone_stops_the_steps_only_briefly`.
 
 **Tests.** `tests/simulation/test_silent_voters.py`, and `tests/faults/test_silent_voters.py` with real processes.
 

@@ -67,3 +67,10 @@ def test_suspect_keeps_its_vote_if_no_step_waits_or_its_zone_needs_it(zones, arc
     run_until_event(world, "suspected")
     run_for(world, world.timeout_s / 2)
     assert list_voters(world) == voters
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its zone needs the vote")
+def test_only_voter_of_a_zone_stops_the_steps_only_briefly():
+    world = create_world(3, zones="abc", archive_interval=2)
+    world.workers[min(list_voters(world))][0].is_paused = True
+    assert_steps_advance(world)
