@@ -12,11 +12,11 @@ The successor also had to leave three saves free, although one suffices.
 | Room | Mode |
 |---|---|
 | 5 + 2/R | The old spare save stays until its successor is complete |
-| 3 + 2/R | *Rolling*: every save gets a copy, and saves are 6T apart. If a save is forced, the last complete one stays beside the recent ones if 4 + 1/R fit. If two in a row are replaced before they have their copies, the mode is off for 24T |
+| 3 + 2/R | *Rolling*: every save gets a copy, and saves are 6T apart. If a save is forced, the last complete one stays beside the recent ones if [4 + 2/R](forced-saves-on-small-disks.md) fit. If two saves find the newest without its copies, the mode is off for 24T |
 | Otherwise | The earlier rules |
 
 The first version rolled as soon as one disk was small, and retained no older save. The independent test of the fixes showed that two staggered losses then dropped the only complete one, where the earlier rules had kept it.
-So the mode is not used if most disks of a larger cluster have more room, and it keeps the complete save wherever those rules did.
+So the mode is not used if most disks of a larger cluster have more room, and it keeps the complete save where that fits.
 
 Share of the time in which the newest checkpoint with spare copies was over a minute old, in the simulator (4 machines, R = 3, one seed): 0 from 4.0 saves on, and 74% at 3.8. With 7 machines and R = 2, it was 0 from 4.6 on.
 Four real workers on tmpfs disks of 4.3, 5.2 and 6.3 saves ran for 100 s each with T = 2 s. That age was at most 6.1T, 6.1T and 8.9T, where a minute is 12T, and the fullest sample was 3.8, 3.8 and 4.7 saves.
@@ -36,7 +36,8 @@ Besides, the two published saves stay until the next is published, and nothing i
 | From there to 3 + 2/R | The attempt below failed |
 | From there to 3.25 + 2/R | The reserve, below |
 | Saves are forced over three times faster than they are copied, with less than 5 + 2/R | No fix on the disks, as shown below |
-| They are forced one to three times faster | A fix is left to try: by the same count, 4 + 2/R suffices. In an independent review's simulation with copies of 2T and an interval of 1.4T, room for 5.4 saves gave an age of 25.6T, against the limit of 12T |
+| They are forced two to three times faster, with less than 5 + 2/R | The attempt with a third interval failed |
+| They are forced up to twice as fast, with less than 4.25 + 2/R | The save that waits for its copies and its predecessor need 4 + 2/R, and the reserve. With that room, it is [fixed](forced-saves-on-small-disks.md) |
 | One copy of the state takes C > 30 s | No fix while the steps go on. Just before a copy is complete, the previous one is 2C old, and copies in parallel share the same links. Stopping the steps would cost more time than the recomputation that it bounds, and a recomputation loses no data |
 
 The first and fourth case are expected failures in `tests/simulation/test_known_copy_issues.py`.
@@ -69,9 +70,27 @@ Let the saves be forced I apart, by `--save-interval` or by archives, and let th
 That makes five saves and two sets of copies. With less room, one of four things must go: the predecessor, which leaves a gap; S, and then no spare save is ever complete; one of the two published saves, which the manual says each machine keeps; or a forced save, which it promises too.
 The last two protect saved steps, and the first only bounds a recomputation, so the first goes. Erasure codes would need less room, but they are another storage format.
 
-### Left to try: spare copies in memory
+### The attempt: a third interval for the copies
 
-All of the above counts only disks, as the independent check of these proofs pointed out. The extra copies could be in the non-holders' memory, beside rolling saves on the holders' disks.
-That would need 3 saves of disk and 2/R of free memory, and would hold if the survivors' processes keep running. Forced saves would need the two retained saves in memory too.
-So the table proves only that there is no fix where memory is as scarce as the disk. For other machines this fix is untried: it is a second kind of chunk store, with its own listing, budget and transfers, and a restart of a worker would open a gap.
-What it would save is a recomputation. No step or hash is lost without it.
+By that count, 4 + 2/R holds until the third save after S begins. So the leader kept S when the second was published, instead of dropping it, and counted one more incomplete save.
+With 4 machines, R = 3, an interval of 0.8T, room for 5.0 and 5.4 saves, and copies of 1.8T, 2T and 2.6T, a disk was full in three of the six simulations. The other three still had an age of over 21T.
+That publication is the leader's last word before the workers begin the next save by their own timers. Two histories are equal up to it: in one the copies end, and the predecessor is deleted, just before that save, and in the other just after it.
+Keeping both fills a disk in the second, and dropping one leaves a gap in the first. I undid the attempt.
+
+### The attempt: spare copies in memory
+
+All of the above counts only disks, as the independent check of these proofs pointed out. So in a prototype in the simulator, each copy beyond the R replicas stayed in the receiver's memory, took no room, and was listed with the copies on its disk.
+
+| Check | On disk | In memory |
+|---|---|---|
+| Highest age with room for 3.4 saves (4 machines, R = 3, copies of 2T) | The whole run | 8.4T |
+| Fewest durable copies of a stopped job's saved step: at first, and after three losses 20T apart, each with a replacement (5 machines) | 4, 4, 4, 4 | 3, 2, 1, 0 |
+
+The repair counts a listed copy as durable, so it replaced each lost replica by another copy in memory. The deletion of surplus copies and the handover read the same listing.
+A safe version needs a second kind of copy in all three and in the protocol, and a memory budget, which the leader does not have. A restart of a worker would still open a gap.
+That is a new storage tier, and this failure does not prove it impossible. I dropped it: a mistake in it loses a saved step, and all that it saves is a recomputation.
+
+### A chunk that is most of the state
+
+The rules count a machine's mean share of the spare copies. In the simulator's smallest model, one chunk is several such shares. The independent review found that with room for 5.5 to 7 saves on eight machines, that chunk got no spare copy, and the status gave no reason.
+It takes a disk whose free space is within a few chunks of these limits. I did not try to fix it.

@@ -1,7 +1,5 @@
 """Open limits of spare saves and planned leaves. Each test has the ideal result."""
 
-from dataclasses import replace
-
 import pytest
 
 from tests.simulation.world import run_for
@@ -14,9 +12,9 @@ from tests.support.simulation.disk_capacity import (
     MAX_EXPOSURE_S,
     DiskCapacity,
     measure_longest_exposure_s,
+    set_save_interval,
 )
 from tests.support.simulation.handover import list_exit_codes, terminate_machines
-from tests.support.simulation.large_clusters import restart_coordinator
 
 
 def expect_failure(reason):
@@ -30,10 +28,7 @@ def expect_failure(reason):
 @pytest.mark.usefixtures("many_chunks")
 def test_loss_of_all_holders_recomputes_one_interval_on_a_small_disk(save_count, save_interval_s):
     world = create_world(4, 600, archive_interval=600)
-    world.run = replace(
-        world.run, options=replace(world.run.options, save_interval_s=save_interval_s)
-    )
-    restart_coordinator(world)
+    set_save_interval(world, save_interval_s)
     world.copy_delays_s = dict.fromkeys(world.disks, 2 * world.timeout_s)
     DiskCapacity(world, save_count)
     assert measure_longest_exposure_s(world, 450) <= MAX_EXPOSURE_S

@@ -16,6 +16,7 @@ from tests.support.simulation.disk_capacity import (
     MAX_EXPOSURE_S,
     DiskCapacity,
     measure_longest_exposure_s,
+    set_save_interval,
 )
 from tests.support.simulation.gray_failures import get_status
 
@@ -116,3 +117,28 @@ def test_forced_saves_do_not_drop_the_only_complete_spare_save():
         run_until_event(world, "saved")
         run_for(world, 0.1)
         assert has_complete_spare_save(world)
+
+
+@pytest.mark.parametrize(("machine_count", "replicas", "save_count"), [(4, 3, 3), (3, 2, 3.4)])
+def test_copies_may_take_two_forced_intervals(machine_count, replicas, save_count):
+    world = create_world(machine_count, 400, archive_interval=400, replicas=replicas)
+    set_save_interval(world, 1.4)
+    world.copy_delays_s = dict.fromkeys(world.disks, 2)
+    DiskCapacity(world, save_count)
+    assert measure_longest_exposure_s(world, 300) <= MAX_EXPOSURE_S
+
+
+@pytest.mark.parametrize(("save_count", "save_interval_s"), [(2.62, 1.4), (3.4, 0.8)])
+def test_copies_that_become_slow_neither_fill_a_disk_nor_end_the_spare_saves(
+    save_count, save_interval_s
+):
+    """4.62 saves lack room for the copies of two. With 0.8, copies take over two intervals."""
+    world = create_world(4, 600, archive_interval=600)
+    set_save_interval(world, save_interval_s)
+    DiskCapacity(world, save_count)
+    run_until_step(world, 100)
+    world.copy_delays_s = dict.fromkeys(world.disks, 2)
+    run_until_step(world, 400)  # DiskCapacity asserts that no disk is full
+    assert all(item.step > 200 for item in world.published.record.spare_saves)
+    world.clock.run_until(world.clock.now_s + 5, lambda: has_complete_spare_save(world))
+    assert has_complete_spare_save(world)

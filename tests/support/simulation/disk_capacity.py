@@ -1,8 +1,11 @@
 """Simulated disks of a fixed size, and the age of the checkpoint that has spare copies on them."""
 
+from dataclasses import replace
+
 from exactring.job.layout import STATE_BYTES_PER_VALUE, Layout
 from tests.simulation.world import run_for
 from tests.support.simulation.correlated_faults import count_fewest_copies, run_until_step
+from tests.support.simulation.large_clusters import restart_coordinator
 
 MAX_EXPOSURE_S = 12.0  # 12 failure timeouts are a minute by default
 
@@ -38,6 +41,12 @@ class DiskCapacity:
 
     def _count_used_bytes(self, name):
         return sum(self._world.disks[name].count_step_bytes().values())
+
+
+def set_save_interval(world, interval_s):
+    options = replace(world.run.options, save_interval_s=interval_s)
+    world.run = replace(world.run, options=options)
+    restart_coordinator(world)
 
 
 def measure_exposures_s(world, first_step, last_step):

@@ -87,6 +87,8 @@ class SpareSaves:
         self._newest: CheckpointId | None = None
         self._newest_at_s = context.now_s  # when it was first seen published
         self._save_interval_s = 0.0
+        self._chosen: CheckpointId | None = None  # the last spare save of this term
+        self._has_predecessor = False  # another spare save was retained when _chosen was chosen
         self._chosen_at_s = -math.inf  # _newest_at_s of the last choice
         self._previous_chosen_at_s = -math.inf  # and of the one before
         self._copy_duration_s = 0.0  # for which the last choice has lacked copies
@@ -96,7 +98,7 @@ class SpareSaves:
         self._held_byte_counts: Counter[str] = Counter()  # of one save, by machine name
         self._may_roll_at_s = -math.inf
         self._is_recomputing = False  # _newest is before the head
-        self._incomplete_count = 0  # of the last rolling spare saves, when they were replaced
+        self._incomplete_count = 0  # of the saves since a rolling spare save last had its copies
 
     @property
     def _is_rolling(self) -> bool:
@@ -173,14 +175,16 @@ class SpareSaves:
     ) -> None:
         """Call it for each new save."""
         context = self._context
-        is_incomplete = self._is_rolling and not all(map(has_copies, record.spare_saves[-1:]))
-        self._incomplete_count = self._incomplete_count + 1 if is_incomplete else 0
+        if self._is_rolling and not all(map(has_copies, record.spare_saves[-1:])):
+            self._incomplete_count += 1
+        elif not self._is_rolling or self._chosen in record.spare_saves:
+            self._incomplete_count = 0  # but not if Publisher.add_save has dropped _chosen
         if self._incomplete_count > MAX_INCOMPLETE_COUNT:
             self._may_roll_at_s = context.now_s + ROLLING_RETRY_DELAY * context.timeout_s
         self._peak_count = self._choose_peak_count(machines, record)
         publisher.max_older_spare_count = None
         if self._is_rolling:
-            has_room = all(self._check_room(machines, record, PEAK_SAVE_COUNT, 1))
+            has_room = all(self._check_room(machines, record, PEAK_SAVE_COUNT, 2))
             publisher.max_older_spare_count = int(has_room)
         interval_s = ROLLING_INTERVAL_IN_TIMEOUTS * context.timeout_s
         publisher.rolling_spare_interval_s = interval_s if self._is_rolling else 0.0
@@ -278,7 +282,10 @@ class SpareSaves:
             was_rolling, self._is_recomputing = self._is_rolling, step < record.step
             self._save_interval_s = max(self._save_interval_s, publisher.rolling_spare_interval_s)
             self._update_peak_count(publisher, machines, record, has_copies)
-            is_incomplete = len(record.spare_saves) > 1 and not has_copies(record.spare_saves[-1])
+            # A single one with a predecessor was complete before, and is too old to wait for.
+            awaits_first = bool(publisher.max_older_spare_count) and not self._has_predecessor
+            may_wait = len(record.spare_saves) > 1 or awaits_first
+            is_incomplete = may_wait and not all(map(has_copies, record.spare_saves[-1:]))
             kept = record.spare_saves[:1] if is_incomplete else record.spare_saves[-1:]
             if was_rolling and is_incomplete:
                 if not self._is_rolling:  # two older ones would not fit
@@ -286,9 +293,7 @@ class SpareSaves:
                     publisher.update_record(spare_saves=kept)
                 return False
             if self._is_rolling and was_rolling and step:  # the workers have got the interval
-                self._previous_chosen_at_s, self._chosen_at_s = self._chosen_at_s, now_s
-                self._context.low_space_machines = ()
-                publisher.update_record(spare_saves=(*kept, newest))
+                self._record_choice(publisher, kept, newest)
                 return True
             free_count = GAPLESS_PEAK_SAVE_COUNT if self._is_recomputing else MIN_FREE_SAVE_COUNT
             if may_release and not (
@@ -307,17 +312,23 @@ class SpareSaves:
             self._chosen_at_s = self._newest_at_s
             return False
         if self._has_room_for_new_save(machines, record):
-            self._previous_chosen_at_s = self._chosen_at_s
-            self._chosen_at_s, self._context.low_space_machines = self._newest_at_s, ()
             is_older_obsolete = len(record.spare_saves) > 1 and has_copies(record.spare_saves[-1])
             kept = record.spare_saves[1:] if is_older_obsolete else record.spare_saves[:1]
-            publisher.update_record(spare_saves=(*kept, newest))
+            self._record_choice(publisher, kept, newest)
             return True
         if may_release:  # a later save may fit instead
             self._release_saves(publisher)
         elif not (record.spare_saves or self._has_released_saves):
             self._report_low_space(machines)
         return False
+
+    def _record_choice(
+        self, publisher: Publisher, kept: tuple[CheckpointId, ...], newest: CheckpointId
+    ) -> None:
+        self._previous_chosen_at_s, self._chosen_at_s = self._chosen_at_s, self._newest_at_s
+        self._chosen, self._has_predecessor = newest, bool(kept)
+        self._context.low_space_machines = ()
+        publisher.update_record(spare_saves=(*kept, newest))
 
     def _has_room_for_new_save(self, machines: list[Machine], record: CommitRecord) -> bool:
         if (
