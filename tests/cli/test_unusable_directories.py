@@ -25,10 +25,13 @@ def test_train_needs_no_space_in_the_temporary_directory(tmp_path, monkeypatch):
     ("number", "exit_code"),
     [(errno.EROFS, 1), (errno.ENOSPC, 1), (errno.EIO, 1), (errno.EACCES, 2), (errno.ENOTDIR, 2)],
 )
-def test_a_disk_fault_at_a_coordinators_start_is_no_usage_error(tmp_path, number, exit_code):
-    job, options = write_job_file(tmp_path / "job.toml"), ("--listen", "127.0.0.1:0")
+@pytest.mark.parametrize("options", [("coordinator", "--listen", "127.0.0.1:0"), ("train",)])
+def test_a_disk_fault_at_a_coordinators_start_is_no_usage_error(
+    tmp_path, number, exit_code, options
+):
+    job = write_job_file(tmp_path / "job.toml")
     command = [sys.executable, "-m", "tests.cli.test_unusable_directories", str(number)]
-    command += ["coordinator", job, "--run-dir", tmp_path / "run", *options]
+    command += [*options, job, "--run-dir", tmp_path / "run"]
     result = subprocess.run(command, capture_output=True, text=True, timeout=COMMAND_TIMEOUT_S)
     assert os.strerror(number) in result.stderr
     assert (result.returncode, "Traceback" in result.stderr) == (exit_code, False)

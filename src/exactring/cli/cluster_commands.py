@@ -68,6 +68,7 @@ def run_train(
     """Train on this host. Run it again, with any number of workers, to resume."""
     from exactring.audit.run_settings import load_run_settings
     from exactring.cli.progress import run_with_progress
+    from exactring.object_store.transient_errors import reclassify_disk_faults
 
     execution = RunOptions(
         min_workers=min_workers,
@@ -83,7 +84,8 @@ def run_train(
         recompute_fraction=choose_recompute_fraction(recompute_fraction, is_replay=False),
         check_mode=check_mode,
     )
-    run = load_run_settings(job, execution, run_directory, dataset=dataset)
+    with reclassify_disk_faults():
+        run = load_run_settings(job, execution, run_directory, dataset=dataset)
     settings = LocalClusterSettings(
         run=_add_validation(run, run_directory, validation_inputs),
         run_directory=run_directory,

@@ -43,6 +43,7 @@ from exactring.cluster.settings import CoordinatorSettings, WorkerSettings
 from exactring.cluster.status import Status
 from exactring.errors import ExactringError, InputError
 from exactring.kernels.jit import find_cache_root
+from exactring.object_store.transient_errors import reclassify_disk_faults
 from exactring.storage.directories.run_directory import (
     COORDINATOR_DIRECTORY,
     ClusterInfo,
@@ -272,7 +273,9 @@ def run_launcher(coordinator_main: Callable[..., Status], worker_main: Program) 
         if previous_url == SERVER_ARGUMENT:
             serve_forks(lambda: _WorkerProgram(worker_main).run_worker)
         settings = decode_settings(sys.stdin.buffer.read(), LocalClusterSettings)
-        Launcher(settings, previous_url, coordinator_main, worker_main).run()
+        with reclassify_disk_faults():
+            launcher = Launcher(settings, previous_url, coordinator_main, worker_main)
+        launcher.run()
     except ExactringError as error:
         report_error(error)
     os._exit(0)  # tearing down Numba's state would take longer than a small job's steps
