@@ -2,6 +2,7 @@
 
 import hashlib
 import shutil
+import socket
 import subprocess
 import sys
 from contextlib import ExitStack
@@ -180,6 +181,23 @@ def test_a_stop_without_the_machines_succeeds_only_with_a_complete_backup(tmp_pa
         wait_for_status(url, lambda status: status.missing_machines)
         exit_code = 0 if case == "complete" else 5
         run_command("stop", url, exit_code=exit_code)
+        assert terminate_processes([coordinator]) == {exit_code}
+
+
+@pytest.mark.parametrize(("step", "exit_code"), [(10, 0), (20, 5)])
+def test_sigterm_without_a_term_succeeds_only_with_a_complete_backup(tmp_path, step, exit_code):
+    job, backup = write_revision(tmp_path / "job.toml"), tmp_path / "backup"
+    train_job(job, tmp_path / "run", "--backup", backup, "--until-step", 10)
+    train_job(job, tmp_path / "run", "--until-step", step)
+    ignore = shutil.ignore_patterns("cluster.json")
+    directory = shutil.copytree(tmp_path / "run/coordinator", tmp_path / "copy", ignore=ignore)
+    with ExitStack() as stack:
+        closed_socket = stack.enter_context(socket.socket())
+        closed_socket.bind(("127.0.0.1", 0))
+        store_url = f"etcd://127.0.0.1:{closed_socket.getsockname()[1]}"
+        options = "--backup", backup, "--store", store_url
+        coordinator, url = start_coordinator(stack, job, directory, *options)
+        wait_for_status(url, lambda status: status.state == "recovering")
         assert terminate_processes([coordinator]) == {exit_code}
 
 

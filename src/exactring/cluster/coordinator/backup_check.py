@@ -2,12 +2,16 @@
 
 from collections.abc import Collection, Iterator, Sequence
 from dataclasses import dataclass
+from functools import partial
+from pathlib import Path
 
 from exactring.cluster.validation_log import list_missing_steps
 from exactring.compat.run_packages import RecordConverter
+from exactring.errors import ExactringError
 from exactring.storage.backups.store import BackupManifest, BackupStore
 from exactring.storage.commit_record import CheckpointId, CommitRecord
 from exactring.storage.ledger.entry import LedgerEntry
+from exactring.system.path_probe import call_with_probes
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -60,6 +64,15 @@ def find_backup_problem(store: BackupStore, expected: ExpectedBackup) -> str | N
         if (problem := _find_content_problem(store, manifest, expected)) is None:
             break
     return problem
+
+
+def compare_backup(path: Path, record: CommitRecord) -> str | None:
+    """Return why the backup at path may lack record, for an exit without a last backup."""
+    check = partial(find_backup_problem, BackupStore(path), build_expected_backup(record))
+    try:
+        return call_with_probes([path], check)
+    except (ExactringError, OSError) as error:
+        return f"--backup {path} cannot be read: {error}"
 
 
 def _find_content_problem(

@@ -103,6 +103,11 @@ class Candidate:
         return store.leader_url if store.term_id is None else None
 
     @property
+    def has_other_leader(self) -> bool:
+        """A lease with this coordinator's own URL is that of an earlier term or process."""
+        return self.leader_url not in (None, self._storage.store.url)
+
+    @property
     def write_problem(self) -> str | None:
         """Why this coordinator's last write failed, until it has published again or follows."""
         driver = self._driver

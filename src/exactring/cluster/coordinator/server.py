@@ -16,7 +16,8 @@ from aiohttp import web
 from exactring.cluster.control.commit.revisions import cache_exclusion_hashes
 from exactring.cluster.control.events import TICK_INTERVAL_S, StopRequested
 from exactring.cluster.control.membership.foreign_runs import is_other_job
-from exactring.cluster.coordinator.backups import check_backup_path
+from exactring.cluster.coordinator.backup_check import compare_backup
+from exactring.cluster.coordinator.backups import check_backup_path, get_backup_path
 from exactring.cluster.coordinator.bundle_export import BundleExporter
 from exactring.cluster.coordinator.candidate import Candidate
 from exactring.cluster.coordinator.done_delivery import IsForeign
@@ -53,6 +54,7 @@ from exactring.storage.directories.run_directory import (
     ProcessInfo,
     write_cluster_info,
 )
+from exactring.system.background import start_daemon_call
 from exactring.system.locks import DirectoryLock, compute_directory_id
 from exactring.system.resources import raise_open_file_limit
 from exactring.transport.sockets import LISTEN_BACKLOG
@@ -168,7 +170,7 @@ async def _serve_requests(
         await web.SockSite(runner, listener, ssl_context=tls, backlog=ACCEPT_BATCH_SIZE).start()
         listener.listen(LISTEN_BACKLOG)
         stack.enter_context(monitor_liveness(settings, listener))
-        tasks = [election, asyncio.create_task(_wait_for_stop(candidate, stop_signals))]
+        tasks = [election, asyncio.create_task(_wait_for_stop(settings, candidate, stop_signals))]
         host, port = find_local_address(settings, listener)
         candidate.validator.url = local_url = format_url(host, int(port), tls is not None)
         exporter = BundleExporter(settings, local_url, event_log)
@@ -344,7 +346,9 @@ async def _confirm_head(driver: LeaderDriver) -> bool:
         return False
 
 
-async def _wait_for_stop(candidate: Candidate, stop_signals: list[int]) -> Status:
+async def _wait_for_stop(
+    settings: CoordinatorSettings, candidate: Candidate, stop_signals: list[int]
+) -> Status:
     """After a stop signal, save, back up and return. A second Ctrl-C waits for neither."""
     while not stop_signals:
         await asyncio.sleep(TICK_INTERVAL_S)
@@ -360,8 +364,37 @@ async def _wait_for_stop(candidate: Candidate, stop_signals: list[int]) -> Statu
                 return driver.get_status(has_saved or await _confirm_head(driver))
             await asyncio.sleep(TICK_INTERVAL_S)
     reason = "the coordinator exited without a final save"
-    lacks_backup = driver is not None and not driver.has_complete_backup
-    return Status(state="stopped", reason=reason, backup_error=reason if lacks_backup else None)
+    if driver is not None and not driver.has_complete_backup:
+        return Status(state="stopped", reason=reason, backup_error=reason)
+    comparison = asyncio.create_task(_compare_known_record(settings.run, candidate))
+    while signal.SIGINT not in stop_signals[1:]:
+        if (await asyncio.wait([comparison], timeout=TICK_INTERVAL_S))[0]:
+            return Status(state="stopped", reason=reason, backup_error=comparison.result())
+    comparison.cancel()
+    return Status(state="stopped", reason=reason)
+
+
+async def _compare_known_record(run: RunSettings, candidate: Candidate) -> str | None:
+    """Return why --backup lacks the newest known step, unless another leader is responsible."""
+    if (path := get_backup_path(run)) is None:
+        return None
+    timeout_s = WORKER_TIMEOUT_FACTOR * run.options.failure_timeout_s
+    try:
+        async with asyncio.timeout(timeout_s):
+            await candidate.has_polled.wait()
+            if candidate.has_other_leader:
+                return None
+            known = await candidate.list_known_records()
+    except TimeoutError:
+        return f"the control store or --run-dir has not answered for {timeout_s:g} s"
+    records = (item for item in known.records if item.settings_hash == run.hash_settings())
+    if (record := max(records, key=lambda r: (r.head_step, r.order), default=None)) is None:
+        return None
+    comparison = start_daemon_call(partial(compare_backup, path, record), "backup")
+    problem = await asyncio.wrap_future(comparison)
+    if problem is None and candidate.driver and not candidate.driver.has_complete_backup:
+        return "a term began after the stop signal"
+    return problem
 
 
 async def start_site(

@@ -10,13 +10,12 @@ import subprocess
 import tempfile
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, closing, contextmanager, suppress
-from functools import partial
 from typing import IO
 
 import msgspec
 
 from exactring.cluster.client import CoordinatorClient, UnavailableError
-from exactring.cluster.coordinator.backup_check import build_expected_backup, find_backup_problem
+from exactring.cluster.coordinator.backup_check import compare_backup
 from exactring.cluster.launch.local_cluster import (
     LocalClusterSettings,
     check_settings,
@@ -28,7 +27,7 @@ from exactring.cluster.run_reader import DirectoryReader
 from exactring.cluster.status import Status
 from exactring.errors import ExactringError, InputError
 from exactring.object_store import is_present, parse_path
-from exactring.storage.backups.store import BackupStore
+from exactring.object_store.transient_errors import reclassify_disk_faults
 from exactring.storage.directories.run_directory import (
     CLUSTER_FILE,
     LOG_FILE,
@@ -37,7 +36,6 @@ from exactring.storage.directories.run_directory import (
 )
 from exactring.system.files import create_directory, open_output
 from exactring.system.locks import DirectoryLock
-from exactring.system.path_probe import call_with_probes
 
 POLL_INTERVAL_S = 0.25
 STATUS_TIMEOUT_S = 1.0
@@ -61,9 +59,10 @@ def run_local_cluster(
     if is_present(directory / "history"):
         raise InputError(f"{directory} belongs to `coordinator`, `worker` or `export`")
     with ExitStack() as stack:
-        stack.enter_context(closing(DirectoryLock(directory)))
-        outcome_file = stack.enter_context(_open_memory_file())
-        process = stack.enter_context(_start_launcher(settings, outcome_file))
+        with reclassify_disk_faults():
+            stack.enter_context(closing(DirectoryLock(directory)))
+            outcome_file = stack.enter_context(_open_memory_file())
+            process = stack.enter_context(_start_launcher(settings, outcome_file))
         stack.callback(process.kill)
         if handles_signals:
             stack.enter_context(_forward_stop_signals(process))
@@ -137,13 +136,8 @@ def _check_backup(settings: LocalClusterSettings) -> str | None:
     """Return why --backup is incomplete. Call it if no coordinator has made the last backup."""
     if (backup_path := settings.run.options.backup_path) is None:
         return None
-    if (record := DirectoryReader(settings.run_directory).read_stored_record()) is None:
-        return None
-    path, expected = parse_path(backup_path), build_expected_backup(record)
-    try:
-        return call_with_probes([path], partial(find_backup_problem, BackupStore(path), expected))
-    except (ExactringError, OSError) as error:
-        return f"--backup {path} cannot be read: {error}"
+    record = DirectoryReader(settings.run_directory).read_stored_record()
+    return compare_backup(parse_path(backup_path), record) if record else None
 
 
 def _decode_outcome(line: bytes, exit_code: int, settings: LocalClusterSettings) -> Status:
