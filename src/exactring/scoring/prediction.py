@@ -2,7 +2,7 @@
 
 import functools
 import logging
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 from contextlib import nullcontext
 from typing import Any, NamedTuple
 
@@ -174,23 +174,31 @@ def evaluate_model(
     if rows:  # the indices count the same lines as in `prepare`
         indexed = PrepareOptions(label=model.preprocessing.label, excluded_rows=rows)
         dialect = resolve_dialect(dialect, indexed)
+    copied_names = [*evaluator.column_names, *score_names]
+    filter_names = [item.column for item in filters]
+    columns = _list_columns(model, [*copied_names, *filter_names])
+    other_features = {*against.preprocessing.list_feature_names()} if against else set()
     options = RowOptions(
         with_labels=True,
         with_weights=weighted,
-        copied_names=[*evaluator.column_names, *score_names],
+        copied_names=copied_names,
         key_kinds={normalize_name(name): "number" for name in score_names},
         dialect=dialect,
-        allow_unknown=_drop_foreign_names(allow_unknown, model, against),
-        missing_values=_drop_foreign_names(missing_values, model, against, _get_column),
+        allow_unknown=_drop_foreign_names(
+            allow_unknown, other_features - {*model.preprocessing.list_feature_names()}
+        ),
+        missing_values=_drop_foreign_names(missing_values, other_features - columns, _get_column),
     )
     models = [(model, options)]
     if against is not None:  # the evaluated model checks the names of allow_unknown
-        names = against.preprocessing.list_feature_names()
+        foreign = columns - _list_columns(against, filter_names)
         other_options = RowOptions(
             with_labels=False,
             dialect=dialect,
-            allow_unknown=[name for name in allow_unknown if normalize_name(name) in names],
-            missing_values=_drop_foreign_names(missing_values, against, model, _get_column),
+            allow_unknown=[
+                name for name in allow_unknown if normalize_name(name) in other_features
+            ],
+            missing_values=_drop_foreign_names(missing_values, foreign, _get_column),
         )
         models.append((against, other_options))
     count_scores = _ScoreCounter(
@@ -203,7 +211,7 @@ def evaluate_model(
     ).count_scores
     with open_scoring_engine([item for item, _ in models], sources, scheduler) as engine:
         if filters or rows:
-            names = [*options.copied_names, *(item.column for item in filters)]
+            names = [*copied_names, *filter_names]
             plan = ChunkEncoder(model.encoder, options._replace(copied_names=names)).plan_input(
                 locate_sources(sources, engine) if engine else sources
             )
@@ -276,15 +284,17 @@ def _get_column(missing_value: str) -> str:
     return str(missing_value).rpartition("=")[0]
 
 
+def _list_columns(model: ModelPackage, other_names: Iterable[str]) -> set[str]:
+    """Return the columns that a --missing-value of model may name."""
+    stored = model.preprocessing
+    names = *stored.list_feature_names(), *stored.get_target_kinds(), stored.weight, *other_names
+    return {normalize_name(name) for name in names if name}
+
+
 def _drop_foreign_names(
-    names: Sequence[str],
-    model: ModelPackage,
-    other: ModelPackage | None,
-    get_column: Callable[[str], str] = str,
+    names: Sequence[str], foreign: Collection[str], get_column: Callable[[str], str] = str
 ) -> Sequence[str]:
-    """Return names without the columns that other has and model lacks."""
-    if other is None or isinstance(names, str):
+    """Return names without the columns of foreign, which only the other model reads."""
+    if not foreign or isinstance(names, str):
         return names
-    foreign = {*other.preprocessing.list_feature_names()}
-    foreign -= {*model.preprocessing.list_feature_names()}
     return [name for name in names if normalize_name(get_column(name)) not in foreign]
