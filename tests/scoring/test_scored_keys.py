@@ -2,6 +2,7 @@
 
 import csv
 import uuid
+from decimal import Decimal
 
 import numpy as np
 import pandas as pd
@@ -107,3 +108,21 @@ def test_keys_of_files_with_different_types_have_a_common_type(run_directory, tm
 def test_equal_keys_of_similar_types_keep_a_stored_type(run_directory, tmp_path, keys, other_type):
     actual = predict_keys(run_directory, tmp_path, keys, keys.cast(other_type))
     assert actual.type in (keys.type, other_type)
+
+
+@pytest.mark.parametrize(
+    ("first", "second"),
+    [
+        (pa.array([Decimal(99_999)]), pa.array([Decimal(100_000), Decimal("0.5")])),
+        (pa.nulls(2), pa.array(["C1", None])),
+        (pa.nulls(2), pa.array(["C1", None]).dictionary_encode()),
+        (pa.nulls(2), pa.array([1.5], pa.float32())),
+        (pa.array([7], pa.int32()), pa.array([2**40])),
+        (pa.array([2**63], pa.uint64()), pa.array([7])),
+    ],
+)
+def test_keys_of_a_prediction_file_have_a_type_for_all_files(
+    run_directory, tmp_path, first, second
+):
+    keys = predict_keys(run_directory, tmp_path, first, second)
+    assert keys.to_pylist() == first.to_pylist() + second.to_pylist()

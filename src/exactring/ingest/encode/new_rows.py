@@ -244,10 +244,10 @@ class ChunkEncoder:
 def _copy_column(
     chunk: Chunk, name: str, rules: ValueRules, stored_fields: Mapping[str, pa.Field]
 ) -> Column:
-    column = chunk.get_column(name, rules)
-    if name not in stored_fields or chunk.stored_table is None:
+    column, table = chunk.get_column(name, rules), chunk.stored_table
+    if name not in stored_fields or table is None or name not in table.column_names:
         return column
-    cells, data_type = chunk.stored_table[name], stored_fields[name].type
+    cells, data_type = table[name], stored_fields[name].type
     if pa.types.is_null(cells.type):
         return dataclasses.replace(column, cells=pa.nulls(len(cells), data_type))
     return dataclasses.replace(column, cells=pa.concat_arrays(cells.cast(data_type).chunks))

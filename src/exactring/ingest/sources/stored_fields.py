@@ -1,5 +1,6 @@
-"""The Parquet types that a reader converts, but that a copy of their column must keep."""
+"""The Parquet types that a copy of a column must have, if its first rows do not show them."""
 
+import contextlib
 import itertools
 from collections import defaultdict
 from collections.abc import Collection, Sequence
@@ -32,8 +33,7 @@ def find_stored_fields(
             field = by_name.get(name, pa.field(name, pa.string()))  # a partition value is text
             if pa.types.is_dictionary(field.type):
                 field = field.with_type(field.type.value_type)
-            if not pa.types.is_null(field.type):
-                fields[name].append(field.with_nullable(True))
+            fields[name].append(field.with_nullable(True))
     merged = {name: _merge_fields(items) for name, items in fields.items()}
     return {name: field for name, field in merged.items() if field is not None}
 
@@ -47,7 +47,9 @@ def _read_fields(sources: Sequence[Source], names: Collection[str]) -> list[dict
     ]
 
 
-def _merge_fields(fields: Sequence[pa.Field]) -> pa.Field | None:
+def _merge_fields(all_fields: Sequence[pa.Field]) -> pa.Field | None:
+    if not (fields := [field for field in all_fields if not pa.types.is_null(field.type)]):
+        return None
     first, frequency = fields[0], get_period_frequency(fields[0])
     are_equal = all(x.type == first.type and get_period_frequency(x) == frequency for x in fields)
     types = [field.type for field in fields]
@@ -64,4 +66,16 @@ def _merge_fields(fields: Sequence[pa.Field]) -> pa.Field | None:
         is_writable = are_equal and first.type != pa.binary_view()
         return first if is_writable else first.with_type(pa.large_binary())
     is_converted = isinstance(first.type, pa.BaseExtensionType | pa.DurationType) or frequency
-    return first if are_equal and is_converted else None
+    if are_equal:
+        return first if is_converted or pa.types.is_null(all_fields[0].type) else None
+    return _widen_numbers(first, types)
+
+
+def _widen_numbers(field: pa.Field, types: Sequence[pa.DataType]) -> pa.Field | None:
+    """A writer like pandas infers the width of each file. No signed type holds every uint64."""
+    kinds = pa.types.is_signed_integer, pa.types.is_unsigned_integer, pa.types.is_decimal
+    if any(all(map(is_kind, types)) for is_kind in kinds):
+        schemas = [pa.schema([field.with_type(item)]) for item in types]
+        with contextlib.suppress(pa.ArrowException):  # no decimal type has that many digits
+            return pa.unify_schemas(schemas, promote_options="permissive").field(0)
+    return None
