@@ -9,6 +9,8 @@ from contextlib import suppress
 import pyarrow.parquet as pq
 import pytest
 from deltalake import DeltaTable, write_deltalake
+from pyiceberg.catalog.sql import SqlCatalog
+from pyiceberg.io.pyarrow import PyArrowFileIO
 
 from exactring.errors import InputError
 from exactring.ingest.sources.snapshots.values import parse_uri
@@ -111,6 +113,24 @@ def test_copy_with_a_metadata_path_reads_its_own_files(root, name):
     table = create_table(root, 2, **{"write.metadata.path": (root / name).as_uri()})
     copy = root.rename(root.with_name("copy"))
     assert read_ids(copy / name / parse_uri(table.metadata_location).name) == list(range(20))
+
+
+@pytest.mark.parametrize("url", ["gs://bank", "abfss://bank@account", "hdfs://namenode:8020"])
+def test_copy_of_a_table_in_another_store_reads_its_own_files(root, monkeypatch, url):
+    def parse_location(location, *_):
+        return "file", "", location.replace(url, str(root.parent))
+
+    monkeypatch.setattr(PyArrowFileIO, "parse_location", staticmethod(parse_location))
+    properties = {"py-io-impl": "pyiceberg.io.pyarrow.PyArrowFileIO"}
+    catalog = SqlCatalog("test", uri="sqlite:///:memory:", warehouse=url, **properties)
+    catalog.create_namespace("bank")
+    table = catalog.create_table("bank.loans", build_loans(0, 9).schema, f"{url}/loans")
+    table.append(build_loans(0, 10))
+    assert read_ids(root) == list(range(10))
+    table.transaction().set_properties({"write.data.path": f"{url}/other"}).commit_transaction()
+    table.append(build_loans(10, 20))
+    with pytest.raises(InputError, match="unsupported URL scheme"):
+        read_rows(root)
 
 
 def mirror_as_iceberg(root, **properties):

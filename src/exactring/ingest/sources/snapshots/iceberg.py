@@ -28,6 +28,7 @@ from exactring.ingest.sources.snapshots.values import (
     build_field,
     encode_constants,
     parse_uri,
+    split_uri,
 )
 from exactring.object_store import is_directory, is_regular_file
 
@@ -54,12 +55,12 @@ class _PathFileIO(FileIO):
 
     def __init__(self, location: str, root: Path) -> None:
         super().__init__()
-        self._location, self._root = parse_uri(location), root
+        self._location, self._root = split_uri(location), root
 
     def resolve_uri(self, uri: str) -> Path:
-        path, length = parse_uri(uri), len(self._location.parts)
-        is_inside = path.parts[:length] == self._location.parts
-        return self._root.joinpath(*path.parts[length:]) if is_inside else path
+        parts, length = split_uri(uri), len(self._location)
+        is_inside = parts[:length] == self._location
+        return self._root.joinpath(*parts[length:]) if is_inside else parse_uri(uri)
 
     def new_input(self, location: str) -> InputFile:
         return _PathInputFile(self.resolve_uri(location))
@@ -136,14 +137,13 @@ def _replace_variant_types(node: object) -> None:
 
 def _locate_root(path: Path, metadata: TableMetadata) -> Path:
     """Return the directory of the table, or of the copy, that has the metadata file path."""
-    location = parse_uri(metadata.location)
-    directory = parse_uri(metadata.properties.get("write.metadata.path") or f"{location}/metadata")
-    if directory.parts[: len(location.parts)] != location.parts:
-        return location
-    for names in directory.parts[len(location.parts) :], ("metadata",):
-        if path.parent.parts[len(path.parent.parts) - len(names) :] == names:
-            return path.parents[len(names)]
-    return location
+    location, uri = split_uri(metadata.location), metadata.properties.get("write.metadata.path")
+    directory = split_uri(uri) if uri else (*location, "metadata")
+    if directory[: len(location)] == location:
+        for names in directory[len(location) :], ("metadata",):
+            if path.parent.parts[len(path.parent.parts) - len(names) :] == names:
+                return path.parents[len(names)]
+    return parse_uri(metadata.location)
 
 
 def _list_fields(metadata: TableMetadata, schema: Schema) -> Iterator[pa.Field]:

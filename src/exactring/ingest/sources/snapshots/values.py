@@ -97,7 +97,12 @@ def decode_constants(content: bytes) -> pa.Table:
 
 def parse_uri(uri: str) -> Path:
     """Accept file: and Hadoop's schemes for S3. Percent signs in uri are part of the path."""
+    return parse_path(Path(*split_uri(uri)))
+
+
+def split_uri(uri: str) -> tuple[str, ...]:
+    """Return the parts of uri, also with a scheme that parse_uri refuses."""
     scheme, _, rest = uri.partition(":/")
     if scheme == "file":
-        return Path("/", rest.lstrip("/"))
-    return parse_path(f"s3:/{rest}" if scheme in ("s3a", "s3n") else uri)
+        return Path("/", rest.lstrip("/")).parts
+    return Path(f"s3:/{rest}" if scheme.lower() in ("s3", "s3a", "s3n") else uri).parts
