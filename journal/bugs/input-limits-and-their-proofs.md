@@ -22,6 +22,7 @@ Tests are below `tests/`. A quoted name is a pair of `support/ingest/equal_weeks
 | Fractions of several sizes that are renumbered, or extended to an earlier size | "larger amounts, ..."; "larger amount of an earlier size, ..."; "larger ignored amounts, ..."; "file of larger ignored amounts, ..." | [Three rules](new-extended-fraction-escapes.md) |
 | A deleted borrower's categories: no sampled identifier, or a bundle of d4ffc713 | `test_parent_without_a_sample_is_equal_for_a_snapshot_and_for_new_loans` | [Judging by the vocabularies](new-restated-week-keeps-erased-category.md) or [by any sample](new-label-shows-false-snapshot.md) erased trained rows. [Fixed after a dataset](new-earlier-dataset-hides-snapshot.md). [A sample of every ignored column](ignored-columns-have-no-sample.md) worked, but revealed its keys |
 | The same, restated in another form | `test_snapshot_in_another_form_has_the_bytes_of_new_loans` | The same |
+| The same, after over half of the keys left at once | `test_file_with_under_half_of_the_earlier_keys_warns_of_the_keys_that_stay` | [Fixed for a run-off](new-shrunk-portfolio-is-no-snapshot.md) |
 | Midnights of another time zone database | `test_midnight_of_another_database_has_the_bytes_of_a_time_of_day` | [KB54](KB54-notes-follow-python-unicode.md) |
 | Another unit of durations, by a small factor or with other odds | `test_another_unit_has_the_bytes_of_another_portfolio` | [KB16](KB16-small-unit-factors.md); [the factor of 1.5 with few events](new-few-events-hide-another-unit.md) |
 | Shorter durations with few events or few censored records | `test_young_loans_have_the_bytes_of_a_larger_unit` | [Refusing them](new-few-events-hide-another-unit.md) hit ordinary files |

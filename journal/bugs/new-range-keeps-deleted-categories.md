@@ -6,6 +6,6 @@
 
 **Fix.** A new range that selects no record counts too. A filter like `age=..17` often selects none, and new loans repeat all ages. So for a feature, or an ignored column of few keys, only an identifier shows the snapshot. Reader 5 repeats its results.
 
-**Test.** The last three of `tests/ingest/keys/test_deleted_borrowers.py`.
+**Test.** `test_range_that_selects_no_record_of_a_snapshot_erases_absent_keys` in `tests/ingest/keys/test_deleted_borrowers.py`, and the two tests after it.
 
 **Cost.** In a snapshot, such a filter now erases the keys that no record has, once, as a mistyped value does.

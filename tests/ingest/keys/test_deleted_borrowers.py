@@ -277,3 +277,42 @@ def test_only_the_identifier_shows_a_snapshot_for_a_range_of_ages(preparer, igno
     for borrowers, expected in (range(3000, 6000), 0), (SNAPSHOT, 1):
         second = preparer.prepare_inputs(build_week(borrowers), **options)
         assert count_erased_keys(first, second) == expected
+
+
+def erase_after_weeks(preparer, counts, reader_version=6):
+    """Each week has the first of counts borrowers. Return what prepare_weeks does."""
+    options = {"keys": ["id"], "dialect": Dialect(reader_version=reader_version)}
+    for count in counts:
+        first = preparer.prepare_inputs(build_loans(range(count)), **options)
+        options["preprocessing"] = preparer.output
+    filters = [exclude_values("id", "L7")]
+    snapshot = build_loans(SNAPSHOT[: counts[-1] - 1])
+    second = preparer.prepare_inputs(snapshot, excluded_filters=filters, **options)
+    return count_erased_keys(first, second), str(second.warnings)
+
+
+@pytest.mark.parametrize(("reader_version", "expected"), [(5, 0), (6, 1)])
+def test_portfolio_that_runs_off_still_has_snapshots(preparer, reader_version, expected):
+    assert erase_after_weeks(preparer, [3000, 2000, 1300], reader_version)[0] == expected
+
+
+def test_month_of_a_panel_is_no_snapshot_of_it(preparer):
+    first = preparer.prepare_inputs(build_loans([*range(3000)] * 3), keys=["id"])
+    filters = [exclude_values("id", "L7")]
+    for _ in range(2):
+        preparer.prepare_inputs(build_loans(range(3000)), preprocessing=preparer.output)
+    second = preparer.prepare_inputs(
+        build_loans(SNAPSHOT), preprocessing=preparer.output, excluded_filters=filters
+    )
+    assert count_erased_keys(first, second) == 0
+
+
+def test_file_with_under_half_of_the_earlier_keys_warns_of_the_keys_that_stay(preparer):
+    """It is the export of one branch, or all that is left after a sale."""
+    erased_count, message = erase_after_weeks(preparer, [3000, 1300, 1300])
+    assert erased_count == 0 and "1 of the 21 keys of column 'employer' have none" in message
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a partial export has its bytes")
+def test_snapshot_after_the_sale_of_most_loans_erases_absent_keys(preparer):
+    assert erase_after_weeks(preparer, [3000, 1300, 1300])[0] == 1

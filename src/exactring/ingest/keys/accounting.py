@@ -288,7 +288,9 @@ class _ColumnAccount:
             self._report_new_keys(comparison)
         if has_losses:
             self._report_losses()
-        self.is_snapshot = comparison.is_full_snapshot() if stored.profile else None
+        if stored.profile:
+            self.is_snapshot = comparison.is_full_snapshot(self._plan.reads_all_key_cells)
+            self.may_be_snapshot = comparison.has_mostly_earlier_keys()
         self.has_record_keys = comparison.has_record_keys()
         self.has_few_keys = comparison.has_few_keys()
         self.is_identifier = self.has_record_keys and (is_declared or not self.has_few_keys)

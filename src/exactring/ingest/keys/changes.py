@@ -79,11 +79,24 @@ def repeats_most_keys(profile: KeyProfile, total: ColumnEvidence, has_amounts: b
     earlier, sample = decode_rows(profile.current_sample), decode_rows(total.sample)
     if len(sample) == SAMPLE_SIZE:
         earlier = earlier[earlier[:, 0] < sample[-1, 0]]
-    has_most_rows = 2 * total.counts.get("present", 0) > profile.max_row_count
+    has_most_rows = _has_most_rows(profile, total, may_shrink=True)
     lost_count = int(
         (~find_rows(sample, earlier, np.uint64(0) if has_amounts else FORM_BITS)[1]).sum()
     )
     return has_most_rows and len(earlier) > 0 and lost_count <= _MAX_SNAPSHOT_LOSS * len(earlier)
+
+
+def _has_few_keys(profile: KeyProfile) -> bool:
+    return len(profile.sample) // ROW_BYTES < min(SAMPLE_SIZE, profile.max_row_count / 5)
+
+
+def _has_most_rows(profile: KeyProfile, total: ColumnEvidence, may_shrink: bool) -> bool:
+    """With may_shrink, the keys that left before the last snapshot take their rows with them."""
+    row_count = float(profile.max_row_count)
+    if may_shrink and not _has_few_keys(profile):
+        share = estimate_key_count(profile.current_sample) / estimate_key_count(profile.sample)
+        row_count *= min(share, 1)
+    return 2 * total.counts.get("present", 0) > row_count
 
 
 class KeyComparison:
@@ -146,7 +159,7 @@ class KeyComparison:
 
     def has_few_keys(self) -> bool:
         """Return whether the sample has all keys, and each has many rows, like a state."""
-        return self._key_count < min(SAMPLE_SIZE, self._profile.max_row_count / 5)
+        return _has_few_keys(self._profile)
 
     def has_earlier_keys(self, evidence: ColumnEvidence) -> bool:
         return bool(evidence.found_indices & self._earlier or evidence.carried_rows)
@@ -164,9 +177,13 @@ class KeyComparison:
         count = estimate_key_count(self._total.sample) - earlier_count * (1 - self.lost_share)
         return round(count) * (self.has_record_keys() and 2 * count > earlier_count)
 
-    def is_full_snapshot(self) -> bool:
+    def has_mostly_earlier_keys(self) -> bool:
+        kept_count = estimate_key_count(self._profile.current_sample) * (1 - self.lost_share)
+        return self.has_record_keys() and 2 * kept_count > estimate_key_count(self._total.sample)
+
+    def is_full_snapshot(self, may_shrink: bool) -> bool:
         """An increment also repeats most keys of a column like the state, but has fewer rows."""
-        has_most_rows = 2 * self._total.counts.get("present", 0) > self._profile.max_row_count
+        has_most_rows = _has_most_rows(self._profile, self._total, may_shrink)
         return has_most_rows and self.lost_share <= _MAX_SNAPSHOT_LOSS
 
     def has_new_shapes(self) -> bool:
