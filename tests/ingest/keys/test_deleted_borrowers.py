@@ -262,21 +262,32 @@ def test_carried_range_that_selects_no_record_erases_no_key(preparer, reader_ver
     assert count_erased_keys(first, second) == 0
 
 
-@pytest.mark.parametrize("ignore", [[], ["age"]])
-def test_only_the_identifier_shows_a_snapshot_for_a_range_of_ages(preparer, ignore):
+@pytest.mark.parametrize("value_count", [50, 1500])
+@pytest.mark.parametrize(
+    "roles",
+    [
+        {"keys": ["id"]},
+        {"keys": ["id"], "ignore": ["age"]},
+        {"keys": ["id", "age"]},
+        {"keys": ["id", "age"], "numeric": ["age"]},
+        {"keys": ["age"], "numeric": ["age"], "ignore": ["id"]},
+        {"ignore": ["id", "age"]},
+    ],
+)
+def test_only_the_identifier_shows_a_snapshot_for_a_range_of_ages(preparer, roles, value_count):
     def build_week(borrowers):
         table = build_loans(borrowers)
-        return table.append_column("age", [[20 + row % 50 for row in range(len(table))]])
+        return table.append_column("age", [[20 + row % value_count for row in range(len(table))]])
 
-    filters = [exclude_range("age", "69", None)]
-    first = preparer.prepare_inputs(
-        build_week(range(3000)), keys=["id"], ignore=ignore, excluded_filters=filters
-    )
+    filters = [exclude_range("age", "69", "69.5")]
+    first = preparer.prepare_inputs(build_week(range(3000)), excluded_filters=filters, **roles)
     filters = [exclude_range("age", None, "17")]
     options = {"preprocessing": preparer.output, "excluded_filters": filters}
-    for borrowers, expected in (range(3000, 6000), 0), (SNAPSHOT, 1):
-        second = preparer.prepare_inputs(build_week(borrowers), **options)
-        assert count_erased_keys(first, second) == expected
+    second = preparer.prepare_inputs(build_week(range(3000, 6000)), **options)
+    assert count_erased_keys(first, second) == 0
+    second = preparer.prepare_inputs(build_week(SNAPSHOT), **options)
+    assert count_erased_keys(first, second) == ("id" in roles.get("keys", ()))
+    assert ("They stay" in str(second.warnings)) == ("id" not in roles.get("keys", ()))
 
 
 def erase_after_weeks(preparer, counts, reader_version=6):

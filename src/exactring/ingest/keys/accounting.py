@@ -114,10 +114,11 @@ def account_exclusions(
     if carried and plan.reads_all_key_cells and any(item.has_new_misses for item in accounts):
         for item in (item for item in accounts if item.is_snapshot is None):
             item.compare_earlier_sample(carried.read_profiled_column(item.column.name))
-    for item in accounts:  # new loans repeat the values of a feature, and a range names none
-        if item.has_new_misses and not (item.has_value_misses or item.is_identifier):
-            item.is_snapshot = None
+    is_confirmed = _is_confirmed_snapshot(accounts)
     _infer_unsampled_snapshots(accounts, plan)
+    for item in (item for item in accounts if item.has_new_misses and not item.has_value_misses):
+        item.may_be_snapshot |= bool(item.is_snapshot)
+        item.is_snapshot = is_confirmed
     return Account(
         key_plan,
         {name: columns[name].type or "text" for name in key_plan.key_names},
@@ -130,6 +131,16 @@ def account_exclusions(
         {},
         warn,
     )
+
+
+def _is_confirmed_snapshot(accounts: Sequence["_ColumnAccount"]) -> bool:
+    """Return whether an identifier shows a snapshot, and no other sampled key disagrees.
+
+    A range needs that. A filter like age=..17 often selects no record, and new loans repeat all
+    ages and postal codes.
+    """
+    sampled = [item for item in accounts if item.has_record_keys and item.is_snapshot is not None]
+    return any(item.is_identifier for item in sampled) and all(x.is_snapshot for x in sampled)
 
 
 def _infer_unsampled_snapshots(accounts: Sequence["_ColumnAccount"], plan: ReadPlan) -> None:
@@ -293,7 +304,7 @@ class _ColumnAccount:
             self.may_be_snapshot = comparison.has_mostly_earlier_keys()
         self.has_record_keys = comparison.has_record_keys()
         self.has_few_keys = comparison.has_few_keys()
-        self.is_identifier = self.has_record_keys and (is_declared or not self.has_few_keys)
+        self.is_identifier = is_declared and not (is_used or self.has_few_keys)
         self.has_value_misses = has_new_misses or self._has_job_misses()
         self.has_new_misses = self.has_value_misses or not all(
             map(total.selected_counts.get, self._summary.new_range_names)
