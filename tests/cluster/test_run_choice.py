@@ -261,3 +261,15 @@ def test_unfinished_run_is_preferred_to_an_edit_of_another(tmp_path, job, other_
     cluster = Cluster(tmp_path, job)
     cluster.discover_run("aa")
     assert cluster.discovery.newest.run_id == SECOND_ID
+
+
+@pytest.mark.parametrize(
+    ("step", "end_epoch", "is_switched"), [(5, 1, False), (5, 2, True), (5, 3, True), (10, 1, True)]
+)
+def test_stop_on_one_machine_does_not_end_a_later_term_on_another(
+    tmp_path, step, end_epoch, is_switched
+):
+    store_run(tmp_path / "a", FIRST_ID, step=step, is_current=True, epoch=end_epoch)
+    store_run(tmp_path / "b", FIRST_ID, step=5, is_current=True, epoch=2, stopped_at_unix_s=None)
+    Cluster(tmp_path, OTHER_JOB).discover_run("ab")
+    assert (stored_runs.describe_runs(tmp_path / "b").current is None) == is_switched

@@ -14,6 +14,7 @@ class StoredRun(Struct, frozen=True):
     finished_job_hashes: tuple[Hash, ...] = ()  # its revisions, if it has reached its last step
     job_hashes: tuple[Hash, ...] = ()  # the revisions of its stored record
     is_deleted_copy: bool = False  # received after this machine deleted it, and not continued
+    epoch: int = 0  # of the last term in which this machine stored a record, trained or saw the end
 
 
 class MachineRuns(Struct, frozen=True):

@@ -153,8 +153,16 @@ def _describe_run(path: Path, deleted: dict[str, DeletedRun]) -> StoredRun | Non
     has_ended = ended_epoch >= max(run.epoch, entry.trained_epoch)
     job_hashes = run.finished_job_hashes if has_ended else ()
     is_copy = run.run_id in deleted and not _is_run_continued(path, deleted)
+    epoch = max(ended_epoch, run.epoch, entry.trained_epoch)
     return StoredRun(
-        path.name, run.settings_hash, run.run_id, has_ended, job_hashes, run.job_hashes, is_copy
+        path.name,
+        run.settings_hash,
+        run.run_id,
+        has_ended,
+        job_hashes,
+        run.job_hashes,
+        is_copy,
+        epoch,
     )
 
 

@@ -1,5 +1,7 @@
 """What the leader does with a machine whose data directory belongs to another job."""
 
+import math
+
 from exactring.cluster import protocol
 from exactring.cluster.control.context import Context
 from exactring.cluster.control.roster import Machine, Roster
@@ -18,7 +20,8 @@ class ForeignRuns:
     def __init__(self, context: Context, roster: Roster) -> None:
         self._context, self._roster = context, roster
         self._settings_hash, self._job_hash = context.run.hash_settings(), hash_job(context.run.job)
-        self._ended_runs: set[tuple[str, str | None]] = set()  # settings hash and run id
+        # By settings hash and run id. A later term may resume a stopped run, but no finished one.
+        self._end_epochs: dict[tuple[str, str | None], float] = {}
         self._deleted_steps: dict[str, int] = {}  # the last step of each deleted run, by id
         self._revived_run_ids: set[str] = set()  # a machine has deleted them, and continued them
         self._same_settings_run_ids: set[str] = set()
@@ -49,7 +52,9 @@ class ForeignRuns:
                 if run.job_hashes and not self._has_revision.get(run.run_id):
                     self._has_revision[run.run_id] = self.has_job_revision(run)
         for run in (run for run in runs if run and run.has_ended):
-            self._ended_runs |= {(run.settings_hash, run.run_id), (run.settings_hash, None)}
+            epoch = math.inf if run.finished_job_hashes else run.epoch
+            for key in (run.settings_hash, run.run_id), (run.settings_hash, None):
+                self._end_epochs[key] = max(epoch, self._end_epochs.get(key, 0))
             self._record_finished_run(run.run_id, run.finished_job_hashes)
         deletions = [(run.run_id, run.deletion) for run in listed if run.deletion]
         for run_id, deleted in (*deletions, *state.runs.deleted.items()):
@@ -116,7 +121,9 @@ class ForeignRuns:
         is_shared = any({run_id, current.run_id} <= run_ids for run_ids in self._run_id_sets)
         is_deleted = self._has_deleted_run(state)
         is_other_cluster = self.is_own_run(current, run_id) and not (is_shared or is_deleted)
-        has_ended = (current.settings_hash, current.run_id) in self._ended_runs
+        has_ended = (
+            self._end_epochs.get((current.settings_hash, current.run_id), -1) >= current.epoch
+        )
         written_run_id = context.run.origin and context.run.origin.run_id
         if (
             written_run_id
@@ -152,7 +159,7 @@ class ForeignRuns:
 
     def _record_listed_run(self, run: RetainedRun) -> None:
         if run.is_finished:
-            self._ended_runs.add((run.settings_hash, run.run_id))
+            self._end_epochs[run.settings_hash, run.run_id] = math.inf
             self._record_finished_run(run.run_id, run.job_hashes)
         if run.settings_hash == self._settings_hash:
             self._same_settings_run_ids.add(run.run_id)
