@@ -21,4 +21,4 @@ Only the chosen one was built.
 A proxy cannot delay a request inside the store, so the first restores the source before it forwards the request.
 
 **Cost.** One more copy and two lookups for each part, and boto3 1.41. A resumed command that fails at its last deletions scores again.
-A store that ignores or rejects conditions on a copy works as before, and there a copy that it holds for a whole later command can still add rows. If a store holds the copy of a placeholder that long, readers refuse the output.
+A store that ignores or rejects conditions on a copy works as before, and there a copy that it holds for a whole later command can still add rows, which is an expected failure. Aborting multipart copies might close that on some of those stores, and was not tried. If a store holds the copy of a placeholder that long, readers refuse the output.

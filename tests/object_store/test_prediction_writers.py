@@ -149,12 +149,27 @@ def interrupt_at_copy(server, write_output, copies_rows):
     return sources[0]
 
 
-@pytest.mark.parametrize("allows_deletions", [True, False])
+def ignore_copy_conditions(monkeypatch):
+    """As some stores do."""
+    monkeypatch.setattr(prediction_objects, "copy_object", lambda a, b, _: copy_object(a, b, {}))
+
+
+UNCONDITIONAL_COPY = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="only a condition stops a copy that has its source"
+)
+
+
+@pytest.mark.parametrize(
+    ("allows_deletions", "has_conditions"),
+    [(True, True), (False, True), pytest.param(True, False, marks=UNCONDITIONAL_COPY)],
+)
 def test_copy_that_outlasts_the_next_command_adds_no_rows(
-    server, root, write_scores, allows_deletions
+    server, root, write_scores, monkeypatch, allows_deletions, has_conditions
 ):
     """The store has read the source before its deletion, and writes the target only now."""
     output = root / "scores.parquet"
+    if not has_conditions:
+        ignore_copy_conditions(monkeypatch)
     server.inject_fault = (lambda _: None) if allows_deletions else deny_deletions
     source = interrupt_at_copy(server, lambda: write_scores(output, 0), copies_rows=True)
     expected = write_scores(output, 1)
@@ -176,10 +191,8 @@ def test_copy_that_arrives_at_the_end_of_a_resumed_commit_changes_nothing(
 
     monkeypatch.setattr("tempfile.gettempdir", lambda: str(tmp_path))
     monkeypatch.setattr("exactring.engines.task_runner.is_checkpoint_due", lambda *_: True)
-    if not has_conditions:  # as in a store that ignores them
-        monkeypatch.setattr(
-            prediction_objects, "copy_object", lambda a, b, _: copy_object(a, b, {})
-        )
+    if not has_conditions:
+        ignore_copy_conditions(monkeypatch)
     output, counts = root / "scores.parquet", []
     interrupt_at_copy(server, lambda: write_scores(output, 0), copies_rows)
     server.inject_fault = send_copy
