@@ -1,12 +1,13 @@
 """Parsing listen addresses and coordinator URLs."""
 
+import errno
 import ipaddress
 import socket
 from collections.abc import Sequence
 from contextlib import suppress
 from urllib.parse import SplitResult, urlsplit
 
-from exactring.errors import InputError
+from exactring.errors import ExactringError, InputError
 from exactring.transport.sockets import choose_address_family, create_listener
 
 
@@ -93,4 +94,6 @@ def open_listener(host: str, port: int) -> socket.socket:
     try:
         return create_listener(host, port)
     except OSError as error:
-        raise InputError(f"cannot listen on {host}:{port}: {error}") from error
+        # host may be assigned later, as during a boot, so a restart can succeed.
+        error_type = ExactringError if error.errno == errno.EADDRNOTAVAIL else InputError
+        raise error_type(f"cannot listen on {host}:{port}: {error}") from error
