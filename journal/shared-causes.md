@@ -5,7 +5,7 @@ An analysis of the bugs of 20c8de82 found eight shared causes, and named other p
 | Cause | Fixed | Unchanged |
 |---|---|---|
 | A leader counts as current without proof | The mirror is not the store's record. A store with a record and a marker file but no marker counts as restored, also after a damaged `commands` value, and with `--store sqlite://FILE`. Write quorums count disk ids. A backup's later run counts, whatever its id | `_list_absent` still matches names, but only to end a wait, after which the disk is [skipped](skipped-voters.md). `_abandoned` lasts one term, and is derived again from evidence that outlasts it |
-| "Could not read" becomes "absent" or "bad input" | Local listings and `stat` raise, which `tests/test_listings.py` enforces. An unreadable run is reported. SQLite is read again before it is set aside. A replay's result and directory, and the coordinator's inputs and `--output`, tell an outage from damage | **`--listen` with an address that is not assigned yet exits with 2**, below |
+| "Could not read" becomes "absent" or "bad input" | Local listings and `stat` raise, which `tests/test_listings.py` enforces. An unreadable run is reported. SQLite is read again before it is set aside. A replay's result and directory, and the coordinator's inputs and `--output`, tell an outage from damage | `--listen` with an address that is not assigned yet exited with 2, which is [fixed](bugs/unassigned-address-exits-with-2.md) |
 | Each command has its own test of "done" | One check of the bundle, with its archives, and one of the backup. Validation results are written apart from the events. A status names an unreadable log. A follower that starts after the end exits once it leads | A backup has no events if their read fails. The run does not depend on them |
 | Obligations follow events | A round of repairs has a deadline during leaves too | **The counts of errors last one term**, below |
 | The handover is a second placement policy | The ledger's holders include a stable machine. A missing run id matches only a run with the same settings | Probation requires room for one save only, as the manual says |
@@ -17,7 +17,5 @@ An analysis of the bugs of 20c8de82 found eight shared causes, and named other p
 
 ## Reproduced
 
-**An address that is not assigned yet.** In a network namespace without the address of `--listen`, `coordinator` and `worker` exit with 2 (`EADDRNOTAVAIL`). Once it is added, the same commands run.
-The systemd units do not restart after that code, but they listen on all addresses.
-
 **The counts of errors.** In the simulator, a step that always fails its check failed the job after 10 errors. With a restart of the coordinator every 2T, the job still retried after 75 errors in 30T. It published nothing wrong.
+This is open, and an expected failure in `tests/simulation/test_repeated_errors.py`. No fix was tried: the count would have to be in the commit record, and a restart after the failure would have to reset it.

@@ -9,7 +9,7 @@ These became weaker, and had no row in the README's known issues at 2b9e8bd2. Th
 |---|---|
 | `--backup` is a witness up to its last step | Three [cases](../docs/internals/fault-model.md#limits-without-a-witness) remain with a backup: a restored snapshot while the backup is down, a change of voters during its outage, and a restored shared store before the next backup. The README's row names only runs without one. |
 | The stable machines keep one copy of each archive | It is deleted if no stable machine has room, and `reason` says so. |
-| A job needs room for three saves | A recomputation needs two more, and the remaining machines' shares grow. In the simulator, room for seven saves was too little after the loss of three of eight machines. |
+| A job needs room for three saves | A recomputation needs two more, and the remaining machines' shares grow. In the simulator, room for seven saves was too little after the loss of three of eight machines: five saves of 1.6 times the size make eight. It is an expected failure in `tests/simulation/test_known_copy_issues.py`. |
 | A new spare save comes every 45 s | Not with a longer `--save-interval`. |
 | An honest bundle of any release passes its audit | [`rebuild` exits with 4](bugs/12.1-unrecorded-exclusion.md) if an earlier `rebuild` wrote the dataset and left out `--exclude-rows` or unread files. It equals a forged one. |
 | `rebuild` proves all of the lineage but the paths and `exclusion_counts` | The manual lists [many more fields](../docs/reference/rebuild.md#what-is-not-proved), and an added or removed ignored column only warns. The check itself is no weaker. |

@@ -6,6 +6,7 @@ from tests.simulation.world import run_for
 from tests.support.simulation.correlated_faults import (
     create_world,
     destroy_machines,
+    list_holders,
     run_until_step,
 )
 from tests.support.simulation.disk_capacity import (
@@ -32,6 +33,16 @@ def test_loss_of_all_holders_recomputes_one_interval_on_a_small_disk(save_count,
     world.copy_delays_s = dict.fromkeys(world.disks, 2 * world.timeout_s)
     DiskCapacity(world, save_count)
     assert measure_longest_exposure_s(world, 450) <= MAX_EXPOSURE_S
+
+
+@expect_failure("five of eight machines have 1.6 times their shares")
+@pytest.mark.usefixtures("many_chunks")
+def test_recomputation_fits_disks_that_had_room_for_seven_saves():
+    world = create_world(8, 600, archive_interval=600)
+    DiskCapacity(world, 5)
+    run_until_step(world, 250)
+    destroy_machines(world, list_holders(world))
+    run_until_step(world, 310)  # DiskCapacity asserts that no disk is full
 
 
 @expect_failure("an idle job that can go on keeps three voters")
