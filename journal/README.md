@@ -159,6 +159,8 @@ The [manual](../README.md#manual) describes the present. [`bugs/`](bugs/) has th
 - [shared-scripts](shared-scripts.md): Reproduction scripts whose set-up no longer fits, and the tests that replace them.
 - [changed-tests-review](changed-tests-review.md): Independent verdicts on replaced tests.
 - [fault-tests-review](fault-tests-review.md): Independent verdicts on the fault tests that changed since 20c8de82.
+- [weaker-promises](weaker-promises.md): The promises that are weaker than in 0.2.0.
+- [shared-causes](shared-causes.md): Other places with the causes of the bugs of 0.2.0.
 - [promise-check](promise-check.md): The promises under faults, and their independent check.
 - [promise-conflicts](promise-conflicts.md): Apparent conflicts between the promises and the manual.
 - [conflicting-statements](conflicting-statements.md): Verdicts on eight conflicts between promises.
