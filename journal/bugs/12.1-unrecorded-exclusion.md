@@ -14,7 +14,7 @@ The fingerprint of a resumed `rebuild` now has the bundle's exclusions.
 **The first fix trusted the lineage.** It only warned if the lineage named release 0.2.0, a substitute, or format 2 or 3, and with a false file hash it believed the counts. A lender can write each of these claims.
 Now no claim excuses an excluded record whose row still has its cells (`blank_rows.py`), in any format and with or without the file's hash.
 
-- A bundle whose dataset an earlier `rebuild` wrote may truly lack `--exclude-rows` or unread files. It equals a forged one, so one verdict must serve both. It is exit code 4, which is true of both: the recorded options do not give the dataset. The dataset is written first, so such a job still replays.
+- A bundle whose dataset an earlier `rebuild` wrote may truly lack `--exclude-rows` or unread files. It equals a forged one, so one verdict must serve both. It is exit code 4, which is true of both: the recorded options do not give the dataset. The dataset is written first, so such a job still replays. `test_a_dataset_that_an_earlier_release_rebuilt_passes_with_its_excluded_rows` is the expected failure.
 - The frozen readers' stored values selected fewer cells than `prepare` had, which would have refused intact bundles. We ran the check after each `prepare` of the readers' exclusion tests, and 42 of about 660 datasets were refused: the check compared as reader 3 did, and without the included rows, which show whether a cell is rounded. Of about 1,900 random datasets with mixed notations, 3 more were refused. So both marks and date orders count, as in format 4.
 - Their rebuilt lineage now keeps the exclusion options too. Rows that commits up to e7e2432 stored as a printed NumPy array are parsed.
 - The independent test of this fix found two more excuses: a print with `...`, which NumPy writes for over 500 ranges, and the label `+`, which looked blank. The ranges that a print omits are not recorded, so they now fail like those of an earlier `rebuild`. A label must be missing, and a `--literal-value` is never blank. That first refused `REDACTED` also in a label with an exclusion of its own, as the next independent test found; such a label counts like any column of an exclusion, apart from its positive values. That test also found that no missing target counted if there were several; now a row without any of them is blank.

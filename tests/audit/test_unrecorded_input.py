@@ -208,6 +208,14 @@ def test_a_dataset_that_an_earlier_release_rebuilt_passes_with_its_exclusions_by
     assert rebuild_dataset(bundle, source, tmp_path / "rebuilt").warnings == []
 
 
+@pytest.mark.xfail(strict=True, raises=MismatchError, reason="a forged lineage has the same bytes")
+def test_a_dataset_that_an_earlier_release_rebuilt_passes_with_its_excluded_rows(tmp_path):
+    source = write_rows(tmp_path / "loans.csv", build_rows(0))
+    bundle = build_bundle(tmp_path, source, keys=["id"], **HIDDEN_OPTIONS["rows"])
+    edit_lineage(bundle, lambda lineage: remove_options(lineage, "0.2.0"))
+    rebuild_dataset(bundle, source, tmp_path / "rebuilt")
+
+
 def test_an_added_exclusion_that_never_happened_is_a_mismatch(tmp_path):
     source = write_rows(tmp_path / "loans.csv", build_rows(0))
     bundle = build_bundle(tmp_path, source, keys=["id"])
