@@ -73,6 +73,16 @@ def test_a_lost_archive_is_reported_and_recomputed(
     assert read_reproducible_files(tmp_path / "new") == read_reproducible_files(loan_run.bundle)
 
 
+@pytest.mark.parametrize("digits", ["8", "48"])
+def test_a_lost_archive_of_the_selected_step_is_recomputed(run_directory, tmp_path, digits):
+    export_bundle(run_directory, tmp_path / "expected", step=8)
+    for path in run_directory.glob(f"machines/*/checkpoints/step-00000000[{digits}]/*.chunks"):
+        path.unlink()
+    assert export_bundle(run_directory, tmp_path / "new", step=8).checkpoint_steps == [4, 8]
+    actual, expected = (read_reproducible_files(tmp_path / x) for x in ("new", "expected"))
+    assert actual == expected
+
+
 def test_an_archive_that_cannot_be_recomputed_is_an_error(run_directory, tmp_path):
     for path in run_directory.glob("machines/*/checkpoints/step-000000008/*.chunks"):
         path.unlink()
@@ -83,6 +93,9 @@ def test_an_archive_that_cannot_be_recomputed_is_an_error(run_directory, tmp_pat
     result = run_command("export", run_directory, "--output", tmp_path / "new", exit_code=5)
     assert "step 8 is lost" in result.stderr
     assert verify_bundle(tmp_path / "new").checkpoint_steps == [4, 12]
+    with pytest.raises(ChunkUnavailableError, match="step 8 is lost"):
+        export_bundle(run_directory, tmp_path / "selected", step=8)
+    assert not (tmp_path / "selected").exists()
 
 
 def test_a_lost_head_leaves_no_partial_bundle(run_directory, tmp_path):

@@ -41,14 +41,16 @@ class ArchiveExporter:
         manifest = get_manifest(history, checkpoint)
         export_checkpoint(self._writer, history, checkpoint.step, manifest, read_states())
 
-    def start_copies(self, history: History) -> None:
-        """Start to copy each archive before the head, unless an earlier call has."""
+    def start_copies(self, history: History, includes_head: bool = False) -> None:
+        """Start to copy each archive, by default before the head, unless an earlier call has."""
         for archive in history.record.archives:
-            if archive.step < history.record.step and archive not in self._copies:
+            if (
+                includes_head or archive.step < history.record.step
+            ) and archive not in self._copies:
                 self._copies[archive] = self._executor.submit(self._copy_archive, history, archive)
 
     def finish_archives(self, history: History) -> tuple[list[CheckpointId], list[str]]:
-        """Return the archives before the head that the bundle has, and why any other is absent."""
+        """Return those of start_copies that the bundle has, and why any other is absent."""
         copy_errors = {archive: copy.result() for archive, copy in self._copies.items()}
         if not any(copy_errors.values()):
             return list(copy_errors), []
@@ -68,8 +70,8 @@ class ArchiveExporter:
                     if is_transient_error(error):
                         raise UnavailableError(f"cannot recompute step {step}: {error}") from error
                     problems.append(f"step {step} is lost, and cannot be recomputed: {error}")
-                    if step == 0:  # of a warm start, whose bundle is invalid without it
-                        raise ChunkUnavailableError(problems[0]) from error
+                    if step in (0, history.record.step):  # a bundle is invalid without either
+                        raise ChunkUnavailableError(problems[-1]) from error
         return stored, problems
 
     def _copy_archive(self, history: History, archive: CheckpointId) -> Exception | None:

@@ -105,7 +105,7 @@ def export_signed_bundle(
             if signing_key is None:
                 return copy
         else:
-            expected, omission = _write_bundle(source, writer, signer, requires_validation)
+            expected, omission = _write_bundle(source, writer, signer, requires_validation, step)
         _seal_bundle(writer, signing_key)
         bundle = Bundle(directory)
         verification = check_bundle(bundle, streamed_names=writer.checksums.keys())
@@ -201,7 +201,11 @@ def _report_export(source: Source, bundle: Bundle, verification: Verification) -
 
 
 def _write_bundle(
-    source: ClusterSource, writer: BundleWriter, signer: str | None, requires_validation: bool
+    source: ClusterSource,
+    writer: BundleWriter,
+    signer: str | None,
+    requires_validation: bool,
+    step: Step,
 ) -> tuple[ExpectedBundle, tuple[list[int], str] | None]:
     """Return what the bundle must have, and the steps and a cause of the archives that it lacks."""
     directory, file_copies = writer.directory, dict[str, Future[None]]()
@@ -219,6 +223,9 @@ def _write_bundle(
                     file_copies[name] = pool.submit_task(source.files.stream_file, *arguments)
 
     def copy_head(history: History) -> History:
+        if step is not None and history.record.checkpoints[-1] in history.record.archives:
+            exporter.start_copies(history, includes_head=True)  # so that it can be recomputed
+            return history
         if history.record.step == history.job.steps:
             start_copies(history)
         exporter.copy_checkpoint(history, history.record.checkpoints[-1])
@@ -235,7 +242,7 @@ def _write_bundle(
         for file_copy in file_copies.values():
             file_copy.result()
     job, head = history.job, history.record.checkpoints[-1]
-    checkpoints = (*archives, head)
+    checkpoints = (*(item for item in archives if item != head), head)
     if job.model.warm_start_hash is not None and checkpoints[0].step != 0:
         raise InputError(
             "the run has no checkpoint of step 0, which the bundle of a warm start needs; for a "
