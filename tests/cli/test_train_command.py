@@ -156,3 +156,5 @@ def test_sigterm_before_the_coordinator_starts_succeeds_only_with_a_complete_bac
     run_command(*arguments, "--backup", tmp_path / "complete")
     result = run_command(*arguments, "--backup", tmp_path / "empty", exit_code=5)
     assert "the last backup is incomplete: it has no intact step" in result.stderr
+    write_job_file(tmp_path / "job.toml", 13)
+    assert "other settings or data" in run_command(*arguments, exit_code=2).stderr

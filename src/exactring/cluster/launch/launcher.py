@@ -23,9 +23,11 @@ from exactring.cluster.launch.local_cluster import (
 )
 from exactring.cluster.network.credentials import load_client_context
 from exactring.cluster.processes import start_module
+from exactring.cluster.run_checks import find_foreign_run_problem
 from exactring.cluster.run_reader import DirectoryReader
 from exactring.cluster.status import Status
 from exactring.errors import ExactringError, InputError
+from exactring.job.hashes import hash_job
 from exactring.object_store import is_present, parse_path
 from exactring.object_store.transient_errors import reclassify_disk_faults
 from exactring.storage.directories.run_directory import (
@@ -132,12 +134,17 @@ def _read_live_status(settings: LocalClusterSettings) -> Status | None:
         return None
 
 
-def _check_backup(settings: LocalClusterSettings) -> str | None:
-    """Return why --backup is incomplete. Call it if no coordinator has made the last backup."""
-    if (backup_path := settings.run.options.backup_path) is None:
-        return None
-    record = DirectoryReader(settings.run_directory).read_stored_record()
-    return compare_backup(parse_path(backup_path), record) if record else None
+def _read_stored_outcome(settings: LocalClusterSettings, backup_error: str | None) -> Status:
+    """No coordinator may have compared the directory with the job, or made the last backup."""
+    run, reader = settings.run, DirectoryReader(settings.run_directory)
+    record, status = reader.read_stored_record(), reader.read_stored_status()
+    if problem := find_foreign_run_problem(run, None, record):
+        return Status(state="failed", reason=problem, exit_code=InputError.exit_code)
+    if status.state == "finished" and status.job_hash != hash_job(run.job):
+        status = Status(state="stopped", reason="the run has finished with other exclusions")
+    if record and run.options.backup_path and backup_error is None:
+        backup_error = compare_backup(parse_path(run.options.backup_path), record)
+    return msgspec.structs.replace(status, backup_error=backup_error)
 
 
 def _decode_outcome(line: bytes, exit_code: int, settings: LocalClusterSettings) -> Status:
@@ -146,9 +153,7 @@ def _decode_outcome(line: bytes, exit_code: int, settings: LocalClusterSettings)
         raise ExactringError(f"the launcher exited with code {exit_code}; {log_hint}")
     status = msgspec.json.decode(line, type=Status) if line else Status(state="stopped")
     if status.state == "stopped" and status.saved_step is None:
-        stored = DirectoryReader(settings.run_directory).read_stored_status()
-        backup_error = status.backup_error or _check_backup(settings)
-        return msgspec.structs.replace(stored, backup_error=backup_error)
+        return _read_stored_outcome(settings, status.backup_error)
     if status.exit_code == ExactringError.exit_code:
         return msgspec.structs.replace(status, reason=f"{status.reason}; {log_hint}")
     return status
