@@ -47,6 +47,12 @@ def encode_result(time: float, fields: dict[str, object]) -> bytes:
     return encode_value(msgspec.Raw(content)) + b"\n"  # type: ignore[arg-type]
 
 
+def decode_result_fields(line: bytes) -> dict[str, object]:
+    """Return the fields from which encode_result has made line."""
+    items = msgspec.json.decode(line, type=dict[str, object]).items()
+    return {name: value for name, value in items if name not in ("time", "event", "crc32")}
+
+
 def decode_results(event_log: bytes) -> Results:
     """Return the intact results, of any job and rows."""
     results = {}

@@ -3,6 +3,7 @@
 import json
 import random
 import shutil
+import time
 import urllib.request
 from contextlib import ExitStack
 from types import SimpleNamespace
@@ -14,8 +15,10 @@ import pytest
 from exactring import api
 from exactring.cluster.settings import DEFAULT_ARCHIVE_COUNT, list_validation_steps
 from exactring.cluster.status import Status
+from exactring.cluster.validation_log import decode_result_fields, decode_results, encode_result
 from exactring.errors import InputError
 from exactring.saved_state.best_step import get_best_step
+from exactring.storage.backups.store import BackupStore
 from tests.support.commands import (
     COMMAND_TIMEOUT_S,
     list_events,
@@ -254,3 +257,24 @@ def test_the_best_step_of_an_unfinished_backup_has_a_warning(saved_step, caplog)
     steps = {"saved_step": saved_step, "validation_step": saved_step, "best_step": 40}
     assert get_best_step(Status(state="stopped", total_steps=300, **steps)) == 40
     assert ("best up to step 100 only" in caplog.text) == (saved_step == 100)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("location", ["run", "backup"])
+def test_new_rows_replace_results_with_later_times(reference, tmp_path, location):
+    """Another directory has validated the backup since, or a clock was ahead."""
+    run, backup = shutil.copytree(reference.run, tmp_path / "run"), tmp_path / "backup"
+    log = run / "coordinator/events.jsonl"
+    other_fields = {"rows_hash": "other", "log_loss": 9.0}
+    later_lines = [
+        encode_result(time.time() + 3600, decode_result_fields(line) | other_fields)
+        for line in decode_results(log.read_bytes())
+    ]
+    if location == "run":
+        log.write_bytes(log.read_bytes() + b"".join(later_lines))
+    else:
+        api.train(reference.job, run, threads=1, options=api.RunOptions(backup_path=backup))
+        BackupStore(backup).write_results(later_lines)
+    options = api.RunOptions(backup_path=backup if location == "backup" else None)
+    api.train(reference.job, run, threads=1, validate=reference.holdout, options=options)
+    assert select_results(run_json_command("status", tmp_path / location)) == reference.results

@@ -139,6 +139,7 @@ class BackupWriter:
             raise ExactringError(f"the backup lacks {len(problems)} archives: {cause}")
         expected = build_expected_backup(record, result_lines, history.entries)
         if problem := await _call_in_thread(lambda: find_backup_problem(store, expected)):
+            await self._supersede_other_rows(result_lines, history)
             raise ExactringError(f"{store.directory} differs from what was written: {problem}")
         self._is_durable = True
         if had_problems or is_written or byte_count:
@@ -164,6 +165,14 @@ class BackupWriter:
         except (OSError, ExactringError) as error:
             cause = str(error) or repr(error)
             raise ExactringError(f"cannot write the validation results: {cause}") from error
+
+    async def _supersede_other_rows(self, result_lines: Sequence[bytes], history: History) -> None:
+        """If the backup has later results on other rows, renew these for the next attempt."""
+        if rows_hashes := {x.rows_hash for x in decode_results(b"".join(result_lines)).values()}:
+            events = await _call_in_thread(self._store.read_events)
+            stored = select_results(decode_results(events), history.entries)
+            if any(item.rows_hash not in rows_hashes for item in stored.values()):
+                self._event_log.renew_results(stored)
 
     async def _read_events(self) -> bytes:
         with suppress(OSError):  # the run does not depend on its event log

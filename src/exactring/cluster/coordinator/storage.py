@@ -28,7 +28,12 @@ from exactring.cluster.store.election import (
     RECORD_KEY,
     ControlStore,
 )
-from exactring.cluster.validation_log import VALIDATION_EVENT, encode_result
+from exactring.cluster.validation_log import (
+    VALIDATION_EVENT,
+    Results,
+    decode_result_fields,
+    encode_result,
+)
 from exactring.job.hashes import hash_job
 from exactring.storage.checksummed_json import decode_value, encode_value
 from exactring.storage.commit_record import CommitRecord, History, Natural
@@ -41,6 +46,7 @@ from exactring.system.decoding import DECODE_ERRORS
 from exactring.system.files import open_output, sync_directory, sync_file
 from exactring.system.locks import DirectoryLock
 
+RESULT_INTERVAL_S = 0.001  # the least between the times of two validation results
 RETRY_INTERVAL_S = 0.1
 UNREADABLE_SUFFIX = ".unreadable"
 # For each kind of event. A burst has room for two events of each of 1,000 machines.
@@ -238,6 +244,7 @@ class EventLog:
     def __init__(self, directory: Path) -> None:
         self.event_counts: Counter[str] = Counter()
         self.result_lines: tuple[bytes, ...] = ()
+        self._last_result_time = 0.0  # readers take the rows of the result with the highest time
         self._unsynced_lines: set[bytes] = set()  # results whose write has failed
         self._has_renamed_file = False
         self._directory, self._pending = directory, PendingEvent(directory)
@@ -274,8 +281,21 @@ class EventLog:
     def append_result(self, fields: dict[str, object]) -> None:
         self.event_counts[VALIDATION_EVENT] += 1
         _logger.info(VALIDATION_EVENT, extra={"fields": fields})
-        self.result_lines += (line := encode_result(time.time(), fields),)
+        self._last_result_time = max(time.time(), self._last_result_time + RESULT_INTERVAL_S)
+        self.result_lines += (line := encode_result(self._last_result_time, fields),)
         self._thread.submit(self._write_line, line, True, is_result=True)
+
+    def order_after_results(self, results: Results) -> None:
+        """Give later results higher times than results, whose clock may have been ahead."""
+        times = (item.time for item in results.values() if item.crc32 is not None)
+        self._last_result_time = max([self._last_result_time, *times])
+
+    def renew_results(self, superseded: Results) -> None:
+        """Append result_lines again, so that readers prefer them to superseded."""
+        self.order_after_results(superseded)
+        lines, self.result_lines = self.result_lines, ()
+        for line in lines:
+            self.append_result(decode_result_fields(line))
 
     async def store_results(self) -> None:
         """Raise OSError unless the file then has result_lines durably."""

@@ -112,6 +112,7 @@ class Validator:
             log = await self._event_log.read_lines()
             assert leader.published is not None
             logged = validation_log.decode_results(log)
+            self._event_log.order_after_results(logged)
             results = {
                 line: item
                 for line, item in validation_log.select_results(
