@@ -25,6 +25,7 @@ class ForeignRuns:
         self._deleted_steps: dict[str, int] = {}  # the last step of each deleted run, by id
         self._revived_run_ids: set[str] = set()  # a machine has deleted them, and continued them
         self._same_settings_run_ids: set[str] = set()
+        self._other_settings_run_ids: set[str | None] = set()  # a replay of this job is one
         self._other_job_run_ids: set[str] = set()  # they finished without this revision
         self._finished_run_ids: set[str] = set()  # they finished with this revision
         self._has_revision: dict[str, bool] = {}  # by run id: whether any of its records has it
@@ -42,6 +43,11 @@ class ForeignRuns:
         for entry in listed:
             self._record_listed_run(entry)
         self._run_id_sets.add(run_ids)
+        self._other_settings_run_ids.update(
+            run.run_id
+            for run in (*runs, *listed)
+            if run and run.settings_hash != self._settings_hash
+        )
         if state.published and state.published.settings_hash == self._settings_hash:
             self._same_settings_run_ids.add(state.published.run_id)
         for run in runs:
@@ -180,6 +186,7 @@ class ForeignRuns:
         """Return whether run_id lacks this revision, of which one of its machines has a run."""
         matching_run_ids = {key for key, has_revision in self._has_revision.items() if has_revision}
         own_run_ids = self._finished_run_ids | (matching_run_ids - self._list_deleted_run_ids())
+        own_run_ids -= self._other_settings_run_ids
         return not self._has_revision[run_id] and any(
             run_id in run_ids and run_ids & own_run_ids for run_ids in self._served_run_id_sets
         )
