@@ -17,8 +17,11 @@ A resumed command also deletes its sources and lists the output once more, befor
 
 Only the chosen one was built.
 
+The independent test of this fix found that on a store that ignores the conditions, the late first attempt of a placeholder's copy overwrote the finished part.
+So two copies among the sources now probe the store, and one that fails the probe gets no placeholders (`test_first_attempt_of_a_copy_may_arrive_after_the_last_check`).
+
 **Test.** In `tests/object_store/test_prediction_writers.py`, `test_copy_that_outlasts_the_next_command_adds_no_rows` and `test_copy_that_arrives_at_the_end_of_a_resumed_commit_changes_nothing` failed before.
 A proxy cannot delay a request inside the store, so the first restores the source before it forwards the request.
 
-**Cost.** One more copy and two lookups for each part, and boto3 1.41. A resumed command that fails at its last deletions scores again.
+**Cost.** One more copy and two lookups for each part, three small requests for each commit, and boto3 1.41. A resumed command that fails at its last deletions scores again.
 A store that ignores or rejects conditions on a copy works as before, and there a copy that it holds for a whole later command can still add rows, which is an expected failure. Aborting multipart copies might close that on some of those stores, and was not tried. If a store holds the copy of a placeholder that long, readers refuse the output.

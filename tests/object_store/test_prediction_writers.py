@@ -130,12 +130,13 @@ def test_repetition_completes_an_interrupted_replacement(server, root, write_sco
 def interrupt_at_copy(server, write_output, copies_rows):
     """The command loses the store at a copy, which is deferred. Returns its source's key and bytes.
 
-    That is the first copy of a part's rows, or without copies_rows, the first of any object.
+    That is the first copy of a part's rows, or without copies_rows, the first to a part's name.
     """
     send_copy, sources = prediction_objects.copy_object, []
 
     def defer_copy(source, target, *arguments):
-        if not sources and not (copies_rows and "/." in source.name.key.partition(".partial")[2]):
+        is_skipped = copies_rows and source.name.key.endswith("/.placeholder")
+        if not (sources or is_skipped) and "/part-" in target.key:
             sources.append((source.name.key, server.read_object(source.name.key)))
             faults = iter(["defer_request"])
             server.inject_fault = lambda _: next(faults, "drop_request")
@@ -198,6 +199,32 @@ def test_copy_that_arrives_at_the_end_of_a_resumed_commit_changes_nothing(
     server.inject_fault = send_copy
     assert write_scores(output, 0) == read_keys(server, output)
     assert sum(counts) == 1
+
+
+@pytest.mark.parametrize("has_conditions", [True, False])
+def test_first_attempt_of_a_copy_may_arrive_after_the_last_check(
+    server, root, write_scores, monkeypatch, has_conditions
+):
+    def defer_first_copy(request):
+        if request.kind == "DELETE" and request.key.endswith("incomplete.parquet"):
+            counts.append(server.send_deferred_requests())
+        is_copy = request.kind == "PUT" and "/part-00001" in request.key
+        return "defer_request" if is_copy and server.requests.count(request) == 1 else None
+
+    if not has_conditions:
+        ignore_copy_conditions(monkeypatch)
+    output, counts, server.inject_fault = root / "scores.parquet", [], defer_first_copy
+    assert write_scores(output, 0) == read_keys(server, output)
+    assert counts == [1]
+
+
+@pytest.mark.parametrize("fault", [(400, "InvalidArgument"), (501, "NotImplemented")])
+def test_store_that_rejects_conditions_gets_one_copy_for_each_part(
+    server, root, write_scores, fault
+):
+    server.inject_fault = lambda x: fault if x.kind == "PUT" and "/.probe" in x.key else None
+    assert write_scores(output := root / "scores.parquet", 0) == read_keys(server, output)
+    assert sum(x.kind == "PUT" and "/part-" in x.key for x in server.requests) == FILE_COUNT
 
 
 @pytest.mark.parametrize("fault", ["drop_response", (501, "NotImplemented")])

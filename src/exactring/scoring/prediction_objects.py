@@ -4,8 +4,8 @@ A commit has its own writer ID, which is in the name of its marker and of its pa
 deletion removes nothing of a later commit. The marker is no Parquet file, and readers refuse the
 directory while it has one (journal/bugs/10.15-second-predict-destroys-output.md).
 
-A copy only replaces a placeholder with its part's name. So the deletion of that name also ends a
-copy that is under way (journal/bugs/late-copy-adds-rows.md).
+If the store evaluates conditions, a copy only replaces a placeholder with its part's name. So the
+deletion of that name also ends a copy that is under way (journal/bugs/late-copy-adds-rows.md).
 """
 
 import hashlib
@@ -240,13 +240,28 @@ def _copy_objects(
                 send_copy(source, target, {})
 
     def copy_part(source: S3Path, target: S3Path) -> None:
+        if not has_conditions:  # a late placeholder would overwrite the part
+            send_copy(source.stat(), target, {})
+            return
         if (version := read_version(target.object_name)) is None:
             replace_version(placeholder, target, None)
         replace_version(source.stat(), target, version or read_existing_version(target))
 
     placeholder = read_existing_version(sources[0].parent / _PLACEHOLDER_SOURCE_NAME)
+    has_conditions = _probe_copy_conditions(placeholder, sources[0].parent / ".probe")
     with ThreadExecutor(_REQUEST_THREAD_COUNT, "copy") as executor:
         list(executor.map(copy_part, sources, targets))
+
+
+def _probe_copy_conditions(source: ObjectVersion, target: S3Path) -> bool:
+    """Return whether the store refuses a second copy to target for its If-None-Match."""
+    with suppress(RequestRefusedError, UnsupportedRequestError):
+        try:
+            for _ in range(2):
+                copy_object(source, target.object_name, {"IfNoneMatch": "*"})
+        except PreconditionError:
+            return True
+    return False
 
 
 def _delete_objects(paths: Iterable[S3Path]) -> None:
