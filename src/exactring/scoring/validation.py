@@ -19,7 +19,7 @@ import msgspec
 import numpy as np
 
 from exactring.cluster.logs import configure_logging
-from exactring.cluster.processes import exit_with_parent
+from exactring.cluster.processes import STOP_SIGNALS, exit_with_parent
 from exactring.cluster.run_blobs import list_input_copies
 from exactring.cluster.settings import RunSettings
 from exactring.data.encoding import encode_inputs
@@ -169,7 +169,8 @@ class _Evaluator:
 
 def serve_requests(parent_pid: str, url: str, credentials: str, *inputs: str) -> None:
     exit_with_parent(int(parent_pid))
-    signal.signal(signal.SIGINT, signal.SIG_IGN)  # the coordinator decides what Ctrl-C does
+    for number in STOP_SIGNALS:  # they may reach the whole process group; the coordinator decides
+        signal.signal(number, signal.SIG_IGN)
     configure_logging("validation")
     paths = list(map(parse_path, inputs))
     evaluator = _Evaluator(url, Path(credentials) if credentials else None, paths)

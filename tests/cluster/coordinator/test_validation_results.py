@@ -5,6 +5,7 @@ import re
 import shutil
 from contextlib import ExitStack
 
+import psutil
 import pytest
 
 from exactring import api
@@ -23,6 +24,7 @@ from tests.support.cluster.job_endings import (
 )
 from tests.support.commands import (
     COMMAND_TIMEOUT_S,
+    list_events,
     run_command,
     run_json_command,
     start_coordinator,
@@ -228,3 +230,19 @@ def test_an_export_reads_the_directory_if_the_coordinator_exits(ended, tmp_path,
     monkeypatch.setattr(sources, "wait_for_validation", exit_coordinator)
     api.export(ended.run, tmp_path / "new")
     assert run_json_command("status", tmp_path / "new")["best_step"] == ended.best_step
+
+
+def test_sigterm_to_the_evaluating_process_fails_no_validation(original, tmp_path):
+    """A signal to the process group also reaches that child of the coordinator."""
+    run, options = tmp_path / "run", ("--validate", original.holdout)
+    with ExitStack() as stack:
+        coordinator, url = start_coordinator(stack, original.job, run, *options)
+        for name in "ab":
+            start_machine(stack, url, tmp_path / name)
+        wait_until(lambda: list_events(run, "validation_started"), COMMAND_TIMEOUT_S)
+        children = psutil.Process(coordinator.pid).children()
+        [evaluator] = [x for x in children if "exactring.scoring.validation" in x.cmdline()]
+        evaluator.terminate()
+        status = wait_for_status(url, lambda item: item.state == "finished")
+        assert evaluator.is_running() and evaluator.status() != psutil.STATUS_ZOMBIE
+    assert status.best_step == original.best_step
