@@ -6,10 +6,13 @@ import pytest
 
 from exactring import api
 from exactring.audit.verify import verify_bundle
+from exactring.cluster.client import CoordinatorClient
 from exactring.cluster.run_reader import open_run
 from exactring.compat.directories.cached_bitmaps import rename_cached_bitmaps
 from exactring.datasets.package import hash_package, read_dataset_package
 from exactring.errors import InputError, MismatchError
+from exactring.saved_state.run_files import RunFiles
+from exactring.storage.backups.store import BackupStore
 from exactring.storage.blob_store import BlobStore
 from exactring.storage.commit_record import hash_content
 from tests.support.backups import flip_bit, train_job
@@ -69,3 +72,12 @@ def test_cached_bitmap_becomes_a_blob(expected):
     hashes = open_run("bitmap-run").read_history(0).job.list_bitmap_hashes()
     (actual,) = BlobStore(directory / "exclusions").list_intact_hashes()
     assert actual in hashes
+
+
+@pytest.mark.parametrize("release", RELEASES[4:])
+def test_running_coordinator_without_a_package_is_refused_by_its_release(expected):
+    record = BackupStore(Path("backup")).read_history().record  # as that coordinator serves it
+    with pytest.raises(InputError, match=r"release before 0\.2\.0"):
+        RunFiles(CoordinatorClient("http://127.0.0.1:1"), record).read_package()
+    with pytest.raises(MismatchError, match="damaged"):
+        RunFiles(open_run("backup"), record).read_package()

@@ -6,7 +6,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from exactring.cluster.run_reader import RunReader
+from exactring.cluster.run_reader import RunReader, find_client
 from exactring.datasets.package import (
     PACKAGE_NAME,
     Package,
@@ -16,7 +16,7 @@ from exactring.datasets.package import (
 )
 from exactring.datasets.record_set_files import get_bitmap_name, get_exclusion_list_name
 from exactring.datasets.stored_lineage import LINEAGE_NAME
-from exactring.errors import ExactringError, MismatchError
+from exactring.errors import ExactringError, InputError, MismatchError
 from exactring.job.spec import Job, JobPaths
 from exactring.object_store import parse_path
 from exactring.storage.blob_store import (
@@ -86,6 +86,13 @@ class RunFiles:
 
     def _require_package_hash(self) -> str:
         if self._record.package_hash is None:
+            # Since 0.2.0, a leader records the path. Readers of files convert earlier records.
+            if self._record.dataset_path is None and find_client(self._reader):
+                raise InputError(
+                    "the run's coordinator has a release before 0.2.0, which does not serve the "
+                    "preprocessing package; stop the job and pass its directory, pass its backup, "
+                    "or use that release"
+                )
             raise _build_missing_error("preprocessing")
         return self._record.package_hash
 
