@@ -6,6 +6,8 @@
 
 **Fix.** Unless its store shows another leader, it compares the backup with the newest record that it knows, as [`train` does](early-sigterm-hides-incomplete-backup.md), and exits with 5 if that is incomplete.
 
-**Test.** `test_sigterm_without_a_term_succeeds_only_with_a_complete_backup`.
+The independent test of the fix found that a standby won the election during that comparison, resumed the training, and left the backup at step 1636 of 1738. After a stop signal, a coordinator now starts no term.
+
+**Tests.** `test_sigterm_without_a_term_succeeds_only_with_a_complete_backup`, `test_no_term_starts_while_an_exiting_standby_compares_the_backup`.
 
 **Cost.** That exit reads the backup. A standby that has never reached its store cannot know of a leader, and exits with 5 too if the backup lacks the record in its directory.

@@ -13,9 +13,11 @@ from exactring.cluster.run_reader import open_run
 from tests.support.backups import flip_bit, train_job, write_revision
 from tests.support.cli.job_edits import count_next_exclusions, prepare_customers, write_customer_job
 from tests.support.cluster.backup_revisions import finish_job
+from tests.support.cluster.job_endings import use_prelude
 from tests.support.commands import (
     COMMAND_TIMEOUT_S,
     ENDLESS_STEP_COUNT,
+    count_terms,
     list_events,
     run_command,
     start_command,
@@ -276,3 +278,37 @@ def test_a_damaged_sidecar_of_the_coordinator_reaches_no_backup_and_no_reader(or
         wait_for_status(url, lambda item: item.backup_step)
         assert open_run(url).read_blob_part(expected.name, 0) == expected.read_bytes()
     assert (tmp_path / "backup/preprocessing" / expected.name).read_bytes() == expected.read_bytes()
+
+
+# The store answers only once the comparison of the backup has begun, which then takes 2 s.
+LATE_STORE_PRELUDE = """
+import time
+from exactring.cluster.coordinator import server
+from exactring.cluster.store.backend import StoreError
+from exactring.cluster.store.election import ControlStore
+poll, compare_backup = ControlStore.poll, server.compare_backup
+
+def fail_poll(*arguments, **options):
+    raise StoreError("the store is down")
+
+def compare_slowly(*arguments):
+    ControlStore.poll = poll
+    time.sleep(2)
+    return compare_backup(*arguments)
+
+ControlStore.poll, server.compare_backup = fail_poll, compare_slowly
+"""
+
+
+def test_no_term_starts_while_an_exiting_standby_compares_the_backup(tmp_path, monkeypatch):
+    job, backup = write_revision(tmp_path / "job.toml"), tmp_path / "backup"
+    train_job(job, tmp_path / "run", "--backup", backup, "--until-step", 10)
+    ignore = shutil.ignore_patterns("cluster.json", "events.jsonl")
+    directory = shutil.copytree(tmp_path / "run/coordinator", tmp_path / "copy", ignore=ignore)
+    use_prelude(monkeypatch, LATE_STORE_PRELUDE)
+    with ExitStack() as stack:
+        options = "--backup", backup, "--store", f"sqlite://{tmp_path}/store.sqlite"
+        coordinator, url = start_coordinator(stack, job, directory, *options)
+        wait_for_status(url, lambda status: status.reason == "the store is down")
+        assert terminate_processes([coordinator]) == {0}
+    assert count_terms(directory) == 0

@@ -79,6 +79,7 @@ class Candidate:
         self.others = OtherCoordinators(settings.run, evidence, forwarder, storage.store.url)
         self._followed_record = FollowedRecord(settings, storage, evidence)
         self._may_lead_at_s = 0.0
+        self.is_exiting = False  # after a stop signal, no further term starts
         self._crash_count = self._stall_count = 0
         self._highest_step = -1  # that an ended term has published
         self.internal_errors = InternalErrors()
@@ -171,7 +172,7 @@ class Candidate:
                 "the options or the message types changed in memory; restart the coordinator"
             )
         try:
-            may_lead = time.monotonic() >= self._may_lead_at_s
+            may_lead = time.monotonic() >= self._may_lead_at_s and not self.is_exiting
             # It must lead to resume the job, so that its job file and options apply.
             preempted_term_id = None if store.term_id else await self.command_log.poll_resume()
             preempted_term_id = preempted_term_id or self.probe.dead_term_id
@@ -230,6 +231,8 @@ class Candidate:
         )
         if self._storage.store.term_id != term_id:
             raise StoreError("the lease was lost while the history was read")
+        if self.is_exiting:
+            raise StoreError("the coordinator is exiting")
         self._repair_job()
         self._event_log.append("term_started", {"url": self._storage.store.leader_url})
         leader = Leader(self._settings.run, term, time.monotonic())

@@ -352,7 +352,7 @@ async def _wait_for_stop(
     """After a stop signal, save, back up and return. A second Ctrl-C waits for neither."""
     while not stop_signals:
         await asyncio.sleep(TICK_INTERVAL_S)
-    candidate.validator.is_awaited = False
+    candidate.validator.is_awaited, candidate.is_exiting = False, True
     if driver := candidate.driver:
         was_confirmed, record_count = await _confirm_head(driver), driver.record_count
         driver.dispatch(StopRequested(None))
@@ -391,10 +391,7 @@ async def _compare_known_record(run: RunSettings, candidate: Candidate) -> str |
     if (record := max(records, key=lambda r: (r.head_step, r.order), default=None)) is None:
         return None
     comparison = start_daemon_call(partial(compare_backup, path, record), "backup")
-    problem = await asyncio.wrap_future(comparison)
-    if problem is None and candidate.driver and not candidate.driver.has_complete_backup:
-        return "a term began after the stop signal"
-    return problem
+    return await asyncio.wrap_future(comparison)
 
 
 async def start_site(
