@@ -126,3 +126,8 @@ def test_keys_of_a_prediction_file_have_a_type_for_all_files(
 ):
     keys = predict_keys(run_directory, tmp_path, first, second)
     assert keys.to_pylist() == first.to_pylist() + second.to_pylist()
+
+
+def test_decimal_keys_are_not_widened_past_38_digits(run_directory, tmp_path):
+    first, second = (pa.array([Decimal(7)], pa.decimal128(38, scale)) for scale in (0, 10))
+    assert predict_keys(run_directory, tmp_path, first, second).type == first.type

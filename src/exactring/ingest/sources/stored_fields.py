@@ -77,5 +77,8 @@ def _widen_numbers(field: pa.Field, types: Sequence[pa.DataType]) -> pa.Field | 
     if any(all(map(is_kind, types)) for is_kind in kinds):
         schemas = [pa.schema([field.with_type(item)]) for item in types]
         with contextlib.suppress(pa.ArrowException):  # no decimal type has that many digits
-            return pa.unify_schemas(schemas, promote_options="permissive").field(0)
+            wide = pa.unify_schemas(schemas, promote_options="permissive").field(0)
+            # Polars refuses a decimal256, and DuckDB rounds it.
+            if wide.type in types or not pa.types.is_decimal256(wide.type):
+                return wide
     return None
