@@ -44,6 +44,7 @@ class KeyProfile(Spec, frozen=True, kw_only=True):
     sample: bytes = b""
     current_sample: bytes = b""  # of the keys since the last input that repeated most of them
     max_row_count: Index = 0  # of one input
+    max_key_count: Index | msgspec.UnsetType = msgspec.UNSET  # likewise, from reader version 6 on
     round_share: float = 0.0  # of the last input's rows, whose key looks rounded
 
     def __post_init__(self) -> None:

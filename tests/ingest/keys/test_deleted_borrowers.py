@@ -318,6 +318,17 @@ def test_month_of_a_panel_is_no_snapshot_of_it(preparer):
     assert count_erased_keys(first, second) == 0
 
 
+def test_month_of_a_panel_with_turnover_is_no_snapshot_of_it(preparer):
+    options, pattern = {"keys": ["id"]}, "L1{:05}"
+    for start in range(8000, -1, -1000):
+        loans = build_loans([*range(start, start + 3000)] * 3, pattern)
+        first = preparer.prepare_inputs(loans, **options)
+        options["preprocessing"] = preparer.output
+    options["excluded_filters"] = [exclude_values("id", pattern.format(7))]
+    second = preparer.prepare_inputs(build_loans(SNAPSHOT, pattern), **options)
+    assert count_erased_keys(first, second) == 0
+
+
 def test_file_with_under_half_of_the_earlier_keys_warns_of_the_keys_that_stay(preparer):
     """It is the export of one branch, or all that is left after a sale."""
     erased_count, message = erase_after_weeks(preparer, [3000, 1300, 1300])

@@ -300,7 +300,7 @@ class _ColumnAccount:
         if has_losses:
             self._report_losses()
         if stored.profile:
-            self.is_snapshot = comparison.is_full_snapshot(self._plan.reads_all_key_cells)
+            self.is_snapshot = comparison.is_full_snapshot()
             self.may_be_snapshot = comparison.has_mostly_earlier_keys()
         self.has_record_keys = comparison.has_record_keys()
         self.has_few_keys = comparison.has_few_keys()
@@ -316,6 +316,10 @@ class _ColumnAccount:
             is_replaced = not has_carried and comparison.has_new_shapes()
             earlier = KeyProfile() if is_replaced else stored.profile or KeyProfile()
             new_profile = extend_profile(earlier, total, comparison.lost_share <= 0.5)
+            if self._plan.reads_all_key_cells:
+                key_count = earlier.max_key_count or estimate_key_count(earlier.current_sample)
+                key_count = round(max(key_count, self.key_count))
+                new_profile = replace(new_profile, max_key_count=key_count)
             if self._plan.reads_all_key_cells and not has_few_affixes(new_profile):
                 self._companions = thin_companions(self._companions, decode_rows(total.companions))
         as_amounts = None if new_profile else column.as_amounts

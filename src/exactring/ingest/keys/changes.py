@@ -79,7 +79,7 @@ def repeats_most_keys(profile: KeyProfile, total: ColumnEvidence, has_amounts: b
     earlier, sample = decode_rows(profile.current_sample), decode_rows(total.sample)
     if len(sample) == SAMPLE_SIZE:
         earlier = earlier[earlier[:, 0] < sample[-1, 0]]
-    has_most_rows = _has_most_rows(profile, total, may_shrink=True)
+    has_most_rows = _has_most_rows(profile, total)
     lost_count = int(
         (~find_rows(sample, earlier, np.uint64(0) if has_amounts else FORM_BITS)[1]).sum()
     )
@@ -90,12 +90,11 @@ def _has_few_keys(profile: KeyProfile) -> bool:
     return len(profile.sample) // ROW_BYTES < min(SAMPLE_SIZE, profile.max_row_count / 5)
 
 
-def _has_most_rows(profile: KeyProfile, total: ColumnEvidence, may_shrink: bool) -> bool:
-    """With may_shrink, the keys that left before the last snapshot take their rows with them."""
+def _has_most_rows(profile: KeyProfile, total: ColumnEvidence) -> bool:
+    """A portfolio with fewer keys than at its largest has fewer rows too."""
     row_count = float(profile.max_row_count)
-    if may_shrink and not _has_few_keys(profile):
-        share = estimate_key_count(profile.current_sample) / estimate_key_count(profile.sample)
-        row_count *= min(share, 1)
+    if profile.max_key_count and not _has_few_keys(profile):
+        row_count *= min(estimate_key_count(profile.current_sample) / profile.max_key_count, 1)
     return 2 * total.counts.get("present", 0) > row_count
 
 
@@ -181,9 +180,9 @@ class KeyComparison:
         kept_count = estimate_key_count(self._profile.current_sample) * (1 - self.lost_share)
         return self.has_record_keys() and 2 * kept_count > estimate_key_count(self._total.sample)
 
-    def is_full_snapshot(self, may_shrink: bool) -> bool:
+    def is_full_snapshot(self) -> bool:
         """An increment also repeats most keys of a column like the state, but has fewer rows."""
-        has_most_rows = _has_most_rows(self._profile, self._total, may_shrink)
+        has_most_rows = _has_most_rows(self._profile, self._total)
         return has_most_rows and self.lost_share <= _MAX_SNAPSHOT_LOSS
 
     def has_new_shapes(self) -> bool:
