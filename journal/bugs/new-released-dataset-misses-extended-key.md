@@ -9,3 +9,4 @@
 **Test.** `test_first_week_after_a_released_dataset_refuses_a_key_that_contains_an_excluded_one` in `tests/ingest/keys/test_changes.py`. The test after it has ordinary weeks.
 
 **Cost.** One more scan in the first week after such a dataset, if a `--key` has excluded values. That week now has the refusals of every later one.
+So `test_released_key_does_not_exclude_a_joined_key_that_is_no_variant` changed: a new `12345` beside an excluded `12/345` is refused, as after any other dataset. It still checks that this key is not excluded, with `--allow-unmatched` and if the parent had it.

@@ -2,6 +2,7 @@
 
 import pytest
 
+from exactring.errors import InputError
 from exactring.ingest.options import Dialect
 from tests.support.exclusions import exclude_values, write_bundle_preprocessing
 from tests.support.ingest.exact_exclusions import select_rows
@@ -50,4 +51,11 @@ def test_job_on_a_released_dataset_excludes_any_layout_without_its_separators(pr
 @pytest.mark.parametrize(("key", "other_key"), [("12/345", "12345"), ("L/20/4100", "L204100")])
 def test_released_key_does_not_exclude_a_joined_key_that_is_no_variant(preparer, key, other_key):
     released = prepare_released_exclusion(preparer, [key, "A", "B"])
+    select_rows(preparer, [key, "A", "B"], exclude_values("id", key), keys=["id"])
+    for parent in released, preparer.output:  # a new key with its digits is refused after both
+        with pytest.raises(InputError, match="contain an excluded key"):
+            select_rows(preparer, [key, other_key, "A"], preprocessing=parent)
+        options = {"preprocessing": parent, "allow_unmatched": ["id"]}
+        assert select_rows(preparer, [key, other_key, "A"], **options) == [0]
+    released = prepare_released_exclusion(preparer, [key, other_key, "A"])
     assert select_rows(preparer, [key, other_key, "A"], preprocessing=released) == [0]
