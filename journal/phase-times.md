@@ -48,3 +48,17 @@ The same command ran alternately with 20c8de82 and dad7e593, three times each. A
 
 The medians of the whole job differ by 1.2%, which is within the runs' range. A crash now costs about one more change, which fits the [immediate rebuild of the lost replicas](../docs/internals/membership.md#lost-replicas).
 On a real network that rebuild was not timed.
+
+It was repeated with 875ae516, which lacks only the release's last few corrections, on a shared host. All six runs gave the same weights hash. The first run of 20c8de82 waited 3,402 processor seconds for its host, and the others at most 196.
+
+| | 20c8de82 | 875ae516 |
+|---|---|---|
+| From the table to the bundle | 367.1, 194.6, 169.0 s | 214.8, 190.7, 183.6 s |
+| `prepare` | 34.1, 21.9, 25.3 s | 22.0, 21.2, 17.1 s |
+| The median step | 2.27, 1.14, 0.85 s | 1.15, 1.12, 1.08 s |
+| Crashes; changes of the membership | 12, 6, 5; 20, 10, 8 | 7, 6, 6; 15, 14, 13 |
+| From a change to the end of the next step, for each crash | 5.7, 3.5, 2.7 s | 4.0, 4.2, 3.8 s |
+
+That noise hides any difference in the step and in `prepare`. A crash still costs about one more change.
+A quieter series with 73c32bd6 gave 172.3, 175.9 and 183.5 s against 183.6, 195.6 and 189.8 s, so 8% more, with median steps of 1.04 to 1.08 s against 1.12 to 1.16 s.
+But its jobs differed, and so did its hashes: each commit ran its own `whole_week.py`, and the earlier one excludes a week, which is most of so small a table. Copy both scripts to the earlier commit.
