@@ -12,6 +12,7 @@ import pytest
 from exactring import api
 from exactring.cli.main import main
 from exactring.datasets import manifest
+from exactring.errors import InputError
 from exactring.system import locks
 from tests.support.commands import COMMAND, COMMAND_TIMEOUT_S, run_command, write_job_file
 
@@ -53,6 +54,25 @@ def test_an_outage_of_the_dataset_at_a_coordinators_start_is_no_usage_error(
     result = subprocess.run(command, capture_output=True, text=True, timeout=COMMAND_TIMEOUT_S)
     assert os.strerror(number) in result.stderr and str(tmp_path / "dataset") in result.stderr
     assert (result.returncode, "Traceback" in result.stderr) == (exit_code, False)
+
+
+@pytest.mark.skipif(sys.version_info >= (3, 13), reason="Path.resolve accepts a loop")
+@pytest.mark.parametrize(
+    "option",
+    [
+        "--run-dir",
+        pytest.param(
+            "--backup",
+            marks=pytest.mark.xfail(strict=True, raises=RuntimeError, reason="it is not caught"),
+        ),
+    ],
+)
+def test_a_loop_of_symbolic_links_is_a_usage_error(tmp_path, option):
+    (loop := tmp_path / "loop").symlink_to(loop)
+    run, backup = (loop, None) if option == "--run-dir" else (tmp_path / "run", loop)
+    options = api.RunOptions(backup_path=backup)
+    with pytest.raises(InputError, match=f"{option}.*loop"):
+        api.train(write_job_file(tmp_path / "job.toml"), run, options=options)
 
 
 @pytest.mark.slow

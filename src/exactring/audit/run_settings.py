@@ -88,7 +88,10 @@ def load_run_settings(
 
     A bundle is replayed from replay_from_step; if that is None, training resumes at its end.
     """
-    check_outside_bundles(run_directory.resolve().parent, f"--run-dir {run_directory}")
+    try:
+        check_outside_bundles(run_directory.resolve().parent, f"--run-dir {run_directory}")
+    except RuntimeError as error:  # a loop of symbolic links
+        raise InputError(f"--run-dir {run_directory}: {error}") from error
     if options.backup_path and not isinstance(backup := parse_path(options.backup_path), S3Path):
         options = dataclasses.replace(options, backup_path=resolve_path(backup))
         check = partial(check_outside_bundles, backup, f"--backup {backup}")
