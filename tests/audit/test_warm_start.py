@@ -191,6 +191,32 @@ def test_refused_older_bundle_asks_for_the_exclusions_of_later_weeks(weeks, tmp_
     assert count == 1200 - 20 - 18  # without borrowers 2 and 0
 
 
+def mark_failure(error_type, reason):
+    return pytest.mark.xfail(strict=True, raises=error_type, reason=reason)
+
+
+@pytest.mark.parametrize(
+    "index",
+    [
+        pytest.param(0, marks=mark_failure(InputError, "the key has moved to the end")),
+        pytest.param(9, marks=mark_failure(AssertionError, "the last key's erasure has no trace")),
+    ],
+    ids=["first key", "last key"],
+)
+def test_erased_key_returns_as_a_new_key_in_a_start_from_an_older_bundle(weeks, tmp_path, index):
+    columns, older = build_columns(["a", "b"]), weeks[0] / "bundle"
+    filters = [ColumnFilter(column="loan", values=[f"borrower {index}"])]
+    options = api.PrepareOptions(label="default", preprocessing=older, excluded_filters=filters)
+    api.prepare(pa.table(columns), tmp_path / "erased", label=options)
+    columns["loan"][60 + index] = columns["loan"][120 + index] = "borrower 60"
+    options = api.PrepareOptions(label="default", preprocessing=tmp_path / "erased")
+    api.prepare(pa.table(columns), tmp_path / "dataset", label=options)
+    api.init(tmp_path / "dataset", tmp_path / "job.toml", warm_start=older)
+    bundle = train_and_export(tmp_path / "job.toml", tmp_path).bundle
+    erased, unknown = predict_rows(bundle, [f"trader {index}", "unknown"], ["a", "a"], step=0)
+    assert erased == unknown
+
+
 @pytest.fixture(params=["same vocabularies", "other vocabularies"])
 def copied_parent(request, weeks, tmp_path):
     """A copy of the first bundle without its checkpoints, and a job file that starts from it."""

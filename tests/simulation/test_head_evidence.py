@@ -276,6 +276,29 @@ def check_hidden_steps(case, **fields):
     check_leader_waits(world, [world.add_machine() for _ in names] if is_empty else names)
 
 
+@pytest.mark.parametrize(
+    "is_down",
+    [
+        False,
+        pytest.param(
+            True,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="the store looks current"
+            ),
+        ),
+    ],
+)
+@pytest.mark.parametrize("witness", ["has_backup", "has_output"])
+def test_step_does_not_move_back_after_a_restored_snapshot_beside_a_witness(witness, is_down):
+    world = create_small_world(3, **{witness: True})
+    names, store = roll_back_voter_change(world, world.add_machine)
+    world.backup.is_down = is_down
+    restore_store(world, store)
+    start_machines(world, names)
+    run_for(world, 20)  # World checks every read
+    assert read_saved_step(world) is None
+
+
 def retire_all_voters(**fields):
     """Return a world that has gone on to step 60, the retired names, and the earlier store."""
     world = create_small_world(8, **fields)

@@ -15,6 +15,7 @@ from tests.support.simulation.disk_capacity import (
     measure_longest_exposure_s,
     set_save_interval,
 )
+from tests.support.simulation.gray_failures import get_status
 from tests.support.simulation.handover import list_exit_codes, terminate_machines
 
 
@@ -33,6 +34,13 @@ def test_loss_of_all_holders_recomputes_one_interval_on_a_small_disk(save_count,
     world.copy_delays_s = dict.fromkeys(world.disks, 2 * world.timeout_s)
     DiskCapacity(world, save_count)
     assert measure_longest_exposure_s(world, 450) <= MAX_EXPOSURE_S
+
+
+@expect_failure("the rules count a machine's mean share, and one chunk is most of the state")
+def test_largest_chunk_of_a_tiny_model_has_a_spare_copy_or_the_status_has_a_reason():
+    world = create_world(8, 600, archive_interval=600)
+    DiskCapacity(world, 4)
+    assert measure_longest_exposure_s(world, 250) <= MAX_EXPOSURE_S or get_status(world).reason
 
 
 @expect_failure("five of eight machines have 1.6 times their shares")

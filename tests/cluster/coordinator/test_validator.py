@@ -278,3 +278,21 @@ def test_new_rows_replace_results_with_later_times(reference, tmp_path, location
     options = api.RunOptions(backup_path=backup if location == "backup" else None)
     api.train(reference.job, run, threads=1, validate=reference.holdout, options=options)
     assert select_results(run_json_command("status", tmp_path / location)) == reference.results
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="readers take the last rows")
+def test_finished_backup_keeps_a_best_step_after_an_older_directory_validates_other_rows(
+    reference, tmp_path
+):
+    backup = tmp_path / "backup"
+    pq.write_table(build_loans(500, 3), other_rows := tmp_path / "other.parquet")
+
+    def train_directory(directory, rows, until_step=None):
+        options = api.RunOptions(backup_path=backup, until_step=until_step)
+        api.train(reference.job, directory, threads=1, validate=rows, options=options)
+
+    train_directory(shutil.copytree(reference.run, tmp_path / "finished"), reference.holdout)
+    train_directory(tmp_path / "older", other_rows, 20)
+    status = run_json_command("status", backup)
+    assert status["best_step"] is not None, status["validation_error"]
