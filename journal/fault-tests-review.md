@@ -132,3 +132,28 @@ It then tried to restore the entries above that are marked as weaker.
 | The two tests that allow exit code 0 or 1 | **Not restored.** Their earlier form failed in six of six runs. A waiting coordinator now checks the bundle itself and exits with 0, as the manual says. |
 | The model check | `cluster_fault_model.py` now has zones, restored disks and `retire` for two runs, with an election as one transition. |
 | The entries that are weaker by design, or with the product | Not run. Their earlier forms assert a behaviour that a fix has removed; [weaker-promises](weaker-promises.md) and the README's known issues list the costs. |
+
+## From 2b9e8bd2 to 23e6c46d
+
+A fifth model review, of no changes of its own, read every changed line of `tests`. It restored one timing. One test follows a stricter refusal, and nothing else was loosened.
+
+| Test | Verdict |
+|---|---|
+| `test_stop_binds_a_running_coordinator_after_every_voters_clock_has_jumped` | **Restored.** The former expected failure had gained 2T before the cut, in which the leader reads the process ids. It passes without them, so they are gone. |
+| `test_released_key_does_not_exclude_a_joined_key_that_is_no_variant` | **Changed with the product.** After a dataset of reader 3, a new `12345` beside an excluded `12/345` was included, and is now refused. 2b9e8bd2 already refused it after its own datasets, and an export that drops the separator has the same bytes. The earlier assertion stays with `--allow-unmatched`, and for a parent that had the key. |
+| `test_prediction_writers.py` | As strict. A commit has two more copies, so the ranges of fault positions and the count of refused states grew by two. The test of the copy limit lets only the placeholder's copy pass. |
+| The fixture `keys` of `test_repeated_tasks.py` | As strict: as many keys, without one that is also a count in `lineage.json`. |
+| `test_one_commit_may_split_and_merge_files`, `test_a_second_commit_may_append_the_rest_of_a_rewritten_file`, `test_finished_job_shrinks_to_two_machines_after_the_replay_of_a_stopped_run` | Former expected failures, with more cases and assertions. The second now also vacuums, and has other appended files around the rest. |
+| `test_partition_that_a_released_bundle_excludes_by_value_is_scored_alone` | As strict, with four more cases. It lists the files, so that the excluded one stays in the middle. |
+| `test_paused_leader_counts_no_new_disk_as_a_voter` | Its earlier cases are unchanged. The new ones exempt one record from `check_publication`, as described above. |
+| The simulated worker and coordinator, `s3_server.py`, `history_store.py`, `disk_capacity.py` | As strict: reserved space is off by default, and the rest adds options or moves code. The simulator has its own model of reading process ids, so only `test_stop_lists_the_process_of_the_other_coordinator` runs those requests. |
+| Other changes | Added cases and stricter assertions. |
+
+It also disabled the fixes of 4ddebe5c and c9fb9f92, whose tests had not all been seen to fail by an assertion.
+
+| Disabled | Fails |
+|---|---|
+| The wait for the records beside `--output` | `test_term_of_a_restored_store_starts_after_the_output_records_apply[None]`. Its other case fails once the stored record is also left out of the evidence |
+| Writing the last change of voters only to the backup | `test_change_of_voters_after_the_last_step_is_recorded_only_in_the_backup` |
+| The process ids in a stop | The clock test above (step 178 instead of 60), `test_restart_of_a_coordinator_that_a_stop_lists_resumes` and `test_stop_lists_the_process_of_the_other_coordinator` |
+| The outage on a machine that has trained | `test_training_survives_crashes_while_its_dataset_is_unmounted[True]`: the job fails, and the last wait times out (shortened to 30 s for this check) |

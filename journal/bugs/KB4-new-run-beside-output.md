@@ -25,6 +25,8 @@ The old machines are down or gone in all three, so no message tells them apart.
 | Begin the new run, and withhold its steps until it passes the recorded one | In both runs of the attempt the record had step 0, while readers had seen 76 and 115. A current step needs a write to `--output` before each publication, so an outage of that storage would pause the job, which the manual rules out. |
 | Withhold until the last step, or wait only without `--retire-after` | History 1 finishes. History 2 still has no status, ledger or export without a `retire` of machines that no longer exist. |
 
+Neither variant was built. The three histories show that every rule makes history 2 wait or begins the new run, and no more than that: the second variant is a possible rule, at the cost of that wait.
+
 **Result.** The change is not kept. The new run has a new `run_id` and the same hashes, and the old directories are refused, not overwritten.
 
 **Test.** The `empty_machines` case of `test_step_does_not_move_back_without_any_evidence`, an expected failure.

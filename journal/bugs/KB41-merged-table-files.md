@@ -23,12 +23,14 @@ We first claimed that the hashes cannot give an order. The independent test of t
 And it found that a file which a `delete` split at the target size gave exit code 2. Such a source now gets an item in the pairing for each part (`split_files.py`).
 
 **What stays open** is a lost order of pieces that are shorter than two ranges, which is 1/64 to 1/32 of the records, and whose bounds overlap or are unknown. A range can then only be tested with all its pieces at once.
-For two or three pieces a search would still be feasible, and was not built; it would move the limit by a small factor. The brief's table has 2,048 batches in a range. Also open are appended rows in a merged file of Iceberg, or whose commit has expired: nothing has their count or position. Splits beside merges got [their own fix](KB41-split-and-merged-files.md).
+For two or three pieces a search would still be feasible, and was not built; it would move the limit by a small factor. The brief's table has 2,048 batches in a range. Also open are appended rows in a merged file of Iceberg, or whose commit has expired, and more than four small files in another order.
+Those are limits of the search, and not proved: the rows beyond the recorded count bound the appended ones, and the hashes can test each position and order. Splits beside merges got [their own fix](KB41-split-and-merged-files.md).
 For reordered rows **no fix exists**. The order determines the dataset hash and the weights.
 `test_a_vacuumed_table_does_not_record_the_earlier_order_of_its_rows` builds two tables with one pair of rows swapped. After an overwrite and a vacuum, their data files have equal bytes and their logs equal sizes and statistics, and their datasets have different hashes.
 So the order could only come from the bundle. That has, by design, nothing for a single record: at most 128 SHA-256 digests for a column, each of at least 512 records, which can test an order of those rows and cannot give one.
 
 A dataset without exclusions has no hashes of its ignored columns, because the file's hash covers them. The merge destroys that file. So an edit of such a column beside a merge would not show, and the exit code stays 2, after the dataset is written.
+That is final only for existing datasets. A new one could store those hashes, as one with an exclusion does; that was not tried.
 
 **Test.** tests/audit/test_merged_files.py, whose cases that expect a success or exit code 4 all need the fix. The open case is `test_later_version_may_reorder_the_rows_of_a_rewritten_file`.
 

@@ -41,6 +41,7 @@ Besides, the two published saves stay until the next is published, and nothing i
 | One copy of the state takes C > 30 s | No fix while the steps go on. Just before a copy is complete, the previous one is 2C old, and copies in parallel share the same links. Stopping the steps would cost more time than the recomputation that it bounds, and a recomputation loses no data |
 
 The first and fourth case are expected failures in `tests/simulation/test_known_copy_issues.py`.
+"No fix on the disks" assumes whole copies. Erasure codes were not tried, and copies in memory are [not ruled out](#the-attempt-spare-copies-in-memory).
 
 ### The attempt: delete the older save's copies before that save
 

@@ -2,6 +2,7 @@
 
 One row for each clause of the README's known issues under "Input", except tables and object stores, and under "Data of earlier releases".
 A **pair** is two histories with the same input and the same parent, apart from hashes that only the original input can be compared with. They need different results, so no rule is right for both.
+A pair holds for what the parent stores today. Two clauses rest on a failed attempt instead: the value with one reading, and the ignored identifier of a new dataset.
 Tests are below `tests/`. A quoted name is a pair of `support/ingest/equal_weeks.py`, which `ingest/keys/test_equal_weeks.py` builds and runs.
 
 | Clause | Pair | Attempt, and details |
@@ -11,6 +12,7 @@ Tests are below `tests/`. A quoted name is a pair of `support/ingest/equal_weeks
 | A new series in a file of new records | "new records and a new series, ..." | The same |
 | A rare new length among names | "new short name, ..."; "new long name, ..."; "new short address, ..." | The same |
 | Refused: a series after a deletion, in a window or in a panel | "deletion and a new series, ..."; "series in a rolling window, ..."; "series in a panel, ..." | [Campaigns](../unexplained-key-layouts.md); [accepting it after a deletion](masked-erasures-pass-as-a-series.md) was undone |
+| Refused: a new key with an excluded key's digits and another suffix or separator, like `12345` beside `12/345` | Another loan, or a copy from an export that drops the separator. `test_released_key_does_not_exclude_a_joined_key_that_is_no_variant` has the refusal; no test builds both histories | [It now applies after every dataset](new-released-dataset-misses-extended-key.md) |
 | Refused: an excluded number under another prefix | "new branch, ..."; "series with the excluded number, ..."; "counter that reaches the excluded number, ..." | [Listing more affixes](ordinary-weeks-equal-changed-keys.md) |
 | The same for an earlier key, in a changed file after a bundle of 0.2.0 | `test_bundle_of_reader_5_does_not_show_a_key_with_the_digits_of_an_excluded_one` | [Fixed after a dataset, and for an unchanged file](new-released-dataset-lacks-companions.md) |
 | Refused: short counters at a round number | "counters that reach 10 in a window, ..."; "... in a panel, ..." | [Counting distinct numbers](ordinary-weeks-equal-changed-keys.md) |

@@ -25,7 +25,8 @@ No hash changed, and the expected failure passed. Of 53 other tests of stores, t
 
 Decrypting the files after the manifest's upload would restore the format. But a kill in between then leaves an accepted dataset that such programs misread, and 0.2.0 promises that no reader accepts an interrupted output.
 
-**So no fix keeps the released format.** A small dataset with a manifest must have its plain `keys-K.txt`, and a store writes one object at a time. One request before the manifest, the keys are therefore there. One request later, a killed command leaves them in any design.
+**So no fix keeps the released format.** A small dataset with a manifest must have its plain `keys-K.txt`, and a store writes one object at a time. So the keys precede the manifest, and a command that is killed between the two leaves them.
+That holds only for this format. A new one could give the encrypted files other names, so that an earlier program fails instead of misreading them, and could encrypt `exclusions.json` too. It was not tried.
 What stays readable today is accepted input, in the prefix and in the form in which the command was asked to store it.
 
 `test_command_that_loses_the_store_at_its_manifest_leaves_no_readable_key` is the expected failure. It could not have passed at first, because one of its keys, 20000, was also a count in `lineage.json`.

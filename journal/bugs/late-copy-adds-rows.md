@@ -22,6 +22,7 @@ So two copies among the sources now probe the store, and one that fails the prob
 
 **Test.** In `tests/object_store/test_prediction_writers.py`, `test_copy_that_outlasts_the_next_command_adds_no_rows` and `test_copy_that_arrives_at_the_end_of_a_resumed_commit_changes_nothing` failed before.
 A proxy cannot delay a request inside the store, so the first restores the source before it forwards the request.
+It therefore does not show when a store evaluates the condition. One that does so only at the start of a copy passes the probe, and can still add rows. Amazon S3 was not tested.
 
 **Cost.** One more copy and two lookups for each part, three small requests for each commit, and boto3 1.41. A resumed command that fails at its last deletions scores again.
 A store that ignores or rejects conditions on a copy works as before, and there a copy that it holds for a whole later command can still add rows, which is an expected failure. Aborting multipart copies might close that on some of those stores, and was not tried. If a store holds the copy of a placeholder that long, readers refuse the output.

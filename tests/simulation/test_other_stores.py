@@ -465,7 +465,6 @@ WITHOUT_MESSAGE = pytest.mark.xfail(
 def test_stop_binds_a_running_coordinator_after_every_voters_clock_has_jumped(starts_cut_off):
     world, names = create_trained_world(has_separate_stores=True)
     first, second = list_coordinators(world)
-    run_for(world, 2 * world.timeout_s)
     world.cut_links.add((first.host, second.host))
     if starts_cut_off:
         second.kill()
