@@ -8,4 +8,6 @@
 
 **Test.** `test_stop_on_one_machine_does_not_end_a_later_term_on_another`.
 
+The set-up of `test_restored_disk_of_one_of_two_voters_prevents_an_adoption` relied on this bug, to give a machine of an unended run to the next job. That machine now sees an end, and is retired before the run goes on. The test still fails if the restore marker is ignored.
+
 **Cost.** One optional field in the answer to a probe.

@@ -10,4 +10,4 @@ The independent test of the fix found that a standby won the election during tha
 
 **Tests.** `test_sigterm_without_a_term_succeeds_only_with_a_complete_backup`, `test_no_term_starts_while_an_exiting_standby_compares_the_backup`.
 
-**Cost.** That exit reads the backup. A standby that has never reached its store cannot know of a leader, and exits with 5 too if the backup lacks the record in its directory.
+**Cost.** That exit reads the backup. A standby that has never reached its store, or has been cut off from it for a lease, cannot know of a leader, and exits with 5 too if the backup lacks the record in its directory.

@@ -71,10 +71,13 @@ def test_restored_disk_of_one_of_two_voters_prevents_an_adoption(tmp_path, weeks
     kill_machines(machines[:1])
     shutil.copytree(tmp_path / "a", tmp_path / "backup-of-a")
     machines[:1] = weeks.start_machines(names="a")
+    weeks.run_week(first, "first", "--until-step", 50)  # only an ended run releases b to job 2
+    kill_machines([machines.pop()])
+    machines += weeks.start_machines(names="c")
     with weeks.start_week(first, "first"):
-        wait_for_progress(weeks.url)
-        kill_machines([machines.pop()])
-        machines += weeks.start_machines(names="c")
+        wait_for_status(weeks.url, lambda status: status.missing_machines == ("b",))
+        run_command("retire", weeks.url, "b")
+        wait_for_status(weeks.url, lambda status: (status.saved_step or 0) > 50)
         wait_for_progress(weeks.url)
     kill_machines(machines)
     shutil.rmtree(tmp_path / "a")
