@@ -157,3 +157,7 @@ It also disabled the fixes of 4ddebe5c and c9fb9f92, whose tests had not all bee
 | Writing the last change of voters only to the backup | `test_change_of_voters_after_the_last_step_is_recorded_only_in_the_backup` |
 | The process ids in a stop | The clock test above (step 178 instead of 60), `test_restart_of_a_coordinator_that_a_stop_lists_resumes` and `test_stop_lists_the_process_of_the_other_coordinator` |
 | The outage on a machine that has trained | `test_training_survives_crashes_while_its_dataset_is_unmounted[True]`: the job fails, and the last wait times out (shortened to 30 s for this check) |
+
+## The set-up of the adoption test with a restored disk (1f614406)
+
+A separate model review found that the old `test_restored_disk_of_one_of_two_voters_prevents_an_adoption` was wrong, not the product: a restored disk's stop mark from step 5 released a machine of the resumed, unended run to the next job, which is the bug that d7e35763 fixed. The new set-up keeps the assertion and is as strict: it passed three of three concurrent runs, and failed all three at that assertion when `_restrict_report` ignored the inactive run's restore marker. Reading found no race, because each added wait is for a process exit or for a state that lasts until the test acts.
